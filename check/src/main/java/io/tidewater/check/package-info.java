@@ -1,0 +1,2 @@
+/** The fault checker, written against the public interface. */
+package io.tidewater.check;

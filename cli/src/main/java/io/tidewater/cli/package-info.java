@@ -1,0 +1,2 @@
+/** The tidewater command and the end-to-end tests. */
+package io.tidewater.cli;

@@ -1,0 +1,2 @@
+/** The controller: members, tables, placement and epochs. */
+package io.tidewater.control;

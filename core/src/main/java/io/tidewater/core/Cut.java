@@ -1,0 +1,61 @@
+package io.tidewater.core;
+
+import java.util.Arrays;
+
+/**
+ * One position for each partition of a table. Nobody changes the array once the cut is made.
+ *
+ * @param schemaVersion the schema under which the cut is read
+ * @param retentionFloorMicros rows whose time lies below this are outside the cut; {@link #NO_FLOOR} keeps all
+ */
+public record Cut(long tableId, long[] positions, int schemaVersion, long retentionFloorMicros) {
+    public static final long NO_FLOOR = Long.MIN_VALUE;
+
+    public int partitionCount() {
+        return positions.length;
+    }
+
+    public long position(int partition) {
+        return positions[partition];
+    }
+
+    public Cut withPositions(long[] others) {
+        return new Cut(tableId, others, schemaVersion, retentionFloorMicros);
+    }
+
+    /** Whether every position is at or past the given one. */
+    public boolean covers(long[] others) {
+        for (int partition = 0; partition < positions.length; partition++) {
+            if (positions[partition] < others[partition]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The lower position in each partition. */
+    public long[] min(long[] others) {
+        long[] lower = new long[positions.length];
+        Arrays.setAll(lower, partition -> Math.min(positions[partition], others[partition]));
+        return lower;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Cut cut
+                && tableId == cut.tableId
+                && schemaVersion == cut.schemaVersion
+                && retentionFloorMicros == cut.retentionFloorMicros
+                && Arrays.equals(positions, cut.positions);
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(tableId) * 31 + Arrays.hashCode(positions);
+    }
+
+    @Override
+    public String toString() {
+        return "Cut[table %x, %s]".formatted(tableId, Arrays.toString(positions));
+    }
+}

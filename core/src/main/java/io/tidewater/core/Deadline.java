@@ -1,0 +1,39 @@
+package io.tidewater.core;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** A moment on this process's monotonic clock. It crosses the network as the milliseconds that remain. */
+public record Deadline(long nanos) {
+    public static Deadline afterMillis(long millis) {
+        return new Deadline(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, Integer.MAX_VALUE)));
+    }
+
+    /** Rounded up, and never negative. */
+    public int remainingMillis() {
+        return (int) Math.max(0, Math.ceilDiv(nanos - System.nanoTime(), 1_000_000));
+    }
+
+    public boolean hasPassed() {
+        return nanos - System.nanoTime() <= 0;
+    }
+
+    /** This deadline, or one the given time from now if that is sooner. */
+    public Deadline atMostMillis(long millis) {
+        return remainingMillis() <= millis ? this : afterMillis(millis);
+    }
+
+    /** Blocks for a result. Every failure is a {@link TidewaterException}. */
+    public <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.get(nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException | TimeoutException e) {
+            throw TidewaterException.from(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The request was cancelled", e);
+        }
+    }
+}

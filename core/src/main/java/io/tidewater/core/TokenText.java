@@ -1,0 +1,126 @@
+package io.tidewater.core;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The text of a token: URL-safe base64, without padding, of these bytes.
+ *
+ * <pre>
+ * u8 version (1)
+ * varint marks,  each: i64 table, varint partition, position
+ * varint cuts,   each: i64 table, varint schema version, i64 retention floor, varint partitions, position...
+ * u32 CRC32C of all before it
+ * </pre>
+ *
+ * A position is two varints: epoch and index. Fixed-size numbers are big-endian.
+ */
+final class TokenText {
+    private static final int VERSION = 1;
+
+    private TokenText() {}
+
+    static String encode(Token token) {
+        int positions = token.cuts().stream().mapToInt(Cut::partitionCount).sum();
+        ByteBuffer out = ByteBuffer.allocate(
+                16 + 32 * (token.marks().size() + token.cuts().size()) + 10 * positions);
+        out.put((byte) VERSION);
+        putVarint(out, token.marks().size());
+        for (Token.Mark mark : token.marks()) {
+            out.putLong(mark.tableId());
+            putVarint(out, mark.partition());
+            putPosition(out, mark.position());
+        }
+        putVarint(out, token.cuts().size());
+        for (Cut cut : token.cuts()) {
+            out.putLong(cut.tableId());
+            putVarint(out, cut.schemaVersion());
+            out.putLong(cut.retentionFloorMicros());
+            putVarint(out, cut.partitionCount());
+            for (long position : cut.positions()) {
+                putPosition(out, position);
+            }
+        }
+        out.putInt(checksum(out.array(), out.position()));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(Arrays.copyOf(out.array(), out.position()));
+    }
+
+    static Token decode(String text) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            int length = bytes.length - Integer.BYTES;
+            // Base64 ignores the spare bits of its last character, so a change there needs its own check.
+            if (length < 1
+                    || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)
+                    || !Base64.getUrlEncoder()
+                            .withoutPadding()
+                            .encodeToString(bytes)
+                            .equals(text)) {
+                throw new IllegalArgumentException("its checksum does not match");
+            }
+            return read(ByteBuffer.wrap(bytes, 0, length));
+        } catch (IllegalArgumentException | java.nio.BufferUnderflowException e) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN, "The token is damaged or cut short; pass it on exactly as received", e);
+        }
+    }
+
+    private static Token read(ByteBuffer in) {
+        if (in.get() != VERSION) {
+            throw new TidewaterException(ErrorCode.INVALID_TOKEN, "The token comes from a newer release");
+        }
+        List<Token.Mark> marks = new ArrayList<>();
+        for (long left = varint(in, in.remaining()); left > 0; left--) {
+            marks.add(new Token.Mark(in.getLong(), (int) varint(in, Integer.MAX_VALUE), position(in)));
+        }
+        List<Cut> cuts = new ArrayList<>();
+        for (long left = varint(in, in.remaining()); left > 0; left--) {
+            long tableId = in.getLong();
+            int schemaVersion = (int) varint(in, Integer.MAX_VALUE);
+            long floor = in.getLong();
+            long[] positions = new long[(int) varint(in, in.remaining())];
+            Arrays.setAll(positions, _ -> position(in));
+            cuts.add(new Cut(tableId, positions, schemaVersion, floor));
+        }
+        return new Token(List.copyOf(marks), List.copyOf(cuts));
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+
+    private static void putPosition(ByteBuffer out, long position) {
+        putVarint(out, Position.epoch(position));
+        putVarint(out, Position.index(position));
+    }
+
+    private static long position(ByteBuffer in) {
+        return Position.of((int) varint(in, Integer.MAX_VALUE), varint(in, 0xFFFF_FFFFL));
+    }
+
+    private static void putVarint(ByteBuffer out, long value) {
+        long rest = value;
+        for (; rest >= 0x80; rest >>>= 7) {
+            out.put((byte) (rest | 0x80));
+        }
+        out.put((byte) rest);
+    }
+
+    private static long varint(ByteBuffer in, long max) {
+        long value = 0;
+        for (int shift = 0; shift < 35; shift += 7) {
+            byte next = in.get();
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0 && value <= max) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("a number is out of range");
+    }
+}

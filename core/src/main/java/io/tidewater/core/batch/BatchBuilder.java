@@ -1,0 +1,125 @@
+package io.tidewater.core.batch;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds {@link ColumnBatch}es, row by row or column by column. One thread uses it, and may use it again. */
+public final class BatchBuilder {
+    private final List<ColumnBuilder> columns;
+
+    public BatchBuilder(List<Column> columns) {
+        this.columns = columns.stream().map(ColumnBuilder::new).toList();
+    }
+
+    public ColumnBuilder column(int index) {
+        return columns.get(index);
+    }
+
+    public int columnCount() {
+        return columns.size();
+    }
+
+    public int rowCount() {
+        int rows = 0;
+        for (ColumnBuilder column : columns) {
+            rows = Math.max(rows, column.rowCount());
+        }
+        return rows;
+    }
+
+    public long sizeBytes() {
+        return sizeBytes(columns);
+    }
+
+    /** Adds one value for each column, or fails with {@link ErrorCode#INVALID_ROW} and adds nothing. */
+    public BatchBuilder addRow(@Nullable Object... values) {
+        int row = rowCount();
+        if (values.length != columns.size()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_ROW,
+                    "Row %d has %d values for %d columns".formatted(row + 1, values.length, columns.size()));
+        }
+        for (int index = 0; index < values.length; index++) {
+            try {
+                columns.get(index).add(values[index]);
+            } catch (IllegalArgumentException e) {
+                truncate(row);
+                throw BatchCheck.invalidValue(row, columns.get(index).column(), String.valueOf(e.getMessage()));
+            }
+        }
+        return this;
+    }
+
+    /** Forgets the rows from this one on. */
+    public void truncate(int rowCount) {
+        columns.forEach(column -> column.truncate(rowCount));
+    }
+
+    /** Makes a batch with every column, in order, and starts afresh. A column that was left short ends in nulls. */
+    public ColumnBatch build() {
+        return build(false);
+    }
+
+    /**
+     * Like {@link #build}, but leaves out columns that hold only nulls. The same rows then give the same bytes after a
+     * column is added to the table, so a retry still matches its original.
+     */
+    public ColumnBatch buildForWrite() {
+        return build(true);
+    }
+
+    private ColumnBatch build(boolean omitNullColumns) {
+        int rows = rowCount();
+        List<ColumnBuilder> kept = new ArrayList<>(columns.size());
+        for (ColumnBuilder column : columns) {
+            while (column.rowCount() < rows) {
+                column.addNull();
+            }
+            if (!omitNullColumns || !column.isAllNull()) {
+                kept.add(column);
+            }
+        }
+        if (kept.isEmpty() && !columns.isEmpty()) {
+            kept.add(columns.getFirst());
+        }
+        byte[] out = new byte[Math.toIntExact(sizeBytes(kept))];
+        ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
+        header.put((byte) ColumnBatch.VERSION)
+                .put((byte) 0)
+                .putShort((short) kept.size())
+                .putInt(rows);
+        int offset = (int) firstBodyOffset(kept.size());
+        for (ColumnBuilder column : kept) {
+            ColumnType type = column.column().type();
+            header.putInt(column.column().fieldId())
+                    .put((byte) type.kind().ordinal())
+                    .put((byte) (column.hasNulls() ? 1 : 0))
+                    .put((byte) type.precision())
+                    .put((byte) type.scale())
+                    .putInt(offset);
+            column.writeBody(out, offset);
+            offset += (int) column.bodyBytes();
+        }
+        truncate(0);
+        return ColumnBatch.of(out);
+    }
+
+    private static long sizeBytes(List<ColumnBuilder> columns) {
+        long size = firstBodyOffset(columns.size());
+        for (ColumnBuilder column : columns) {
+            size += column.bodyBytes();
+        }
+        return size;
+    }
+
+    private static long firstBodyOffset(int columnCount) {
+        return (ColumnBatch.entry(columnCount) + 7) & -8;
+    }
+}

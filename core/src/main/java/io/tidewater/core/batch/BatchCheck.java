@@ -1,0 +1,154 @@
+package io.tidewater.core.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.charset.CharacterCodingException;
+import java.time.LocalDate;
+import java.util.function.IntPredicate;
+
+/** The gate that every batch passes before it is sequenced. What it lets through, every later stage can read. */
+public final class BatchCheck {
+    /** Years 1 to 9999, which every Iceberg reader can represent. */
+    private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+
+    private static final long END_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    private BatchCheck() {}
+
+    /**
+     * Fails with a message that names the cause, unless the batch is well formed and its rows fit the schema. Columns
+     * that the table has since dropped or widened are allowed, so that older producers keep working.
+     */
+    public static void verify(ColumnBatch batch, Schema schema) {
+        if (batch.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "The batch takes %,d bytes and the limit is %,d; split it"
+                            .formatted(batch.sizeBytes(), ColumnBatch.MAX_WRITE_BYTES));
+        }
+        try {
+            verifyColumns(batch, schema);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The batch is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    /** The error for one bad value. {@code row} counts from 0, and the message from 1. */
+    public static TidewaterException invalidValue(int row, Column column, String cause) {
+        return new TidewaterException(
+                ErrorCode.INVALID_ROW, "Row %d, column %s: %s".formatted(row + 1, column.name(), cause));
+    }
+
+    private static void verifyColumns(ColumnBatch batch, Schema schema) {
+        require(batch.bytes().get(ValueLayout.JAVA_BYTE, 0) == ColumnBatch.VERSION, "its layout version is unknown");
+        if (batch.rowCount() <= 0 || batch.columnCount() == 0) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The batch has no rows");
+        }
+        ColumnVector[] byField = new ColumnVector[schema.lastFieldId() + 1];
+        long end = ColumnBatch.entry(batch.columnCount());
+        for (int index = 0; index < batch.columnCount(); index++) {
+            int fieldId = batch.fieldId(index);
+            if (fieldId < Column.FIRST_USER_FIELD_ID || fieldId > schema.lastFieldId()) {
+                throw new TidewaterException(ErrorCode.INVALID_ROW, "The table has no column with field ID " + fieldId);
+            }
+            require(byField[fieldId] == null, "it has a column twice");
+            byField[fieldId] = batch.column(index);
+            require(byField[fieldId].bodyOffset() >= end, "its columns overlap");
+            end = endOffset(byField[fieldId]);
+            require(end <= batch.sizeBytes(), "a column runs past its end");
+        }
+        for (Column column : schema.columns()) {
+            ColumnVector vector = byField[column.fieldId()];
+            if (vector != null) {
+                verifyValues(vector, column);
+            } else if (!column.nullable()) {
+                throw invalidValue(0, column, "a value is required");
+            }
+        }
+    }
+
+    private static long endOffset(ColumnVector vector) {
+        if (vector.type().widthBytes() > 0) {
+            return vector.valuesOffset()
+                    + (long) vector.rowCount() * vector.type().widthBytes();
+        }
+        require(vector.intAt(0) == 0, "its text offsets do not start at 0");
+        for (int row = 0; row < vector.rowCount(); row++) {
+            require(vector.intAt(row) <= vector.intAt(row + 1), "its text offsets go backward");
+        }
+        return vector.dataOffset() + vector.intAt(vector.rowCount());
+    }
+
+    private static void verifyValues(ColumnVector vector, Column column) {
+        if (!vector.type().fitsIn(column.type())) {
+            throw invalidValue(0, column, "a %s is not a %s".formatted(vector.type(), column.type()));
+        }
+        int rows = vector.rowCount();
+        for (int row = 0; vector.hasNulls() && !column.nullable() && row < rows; row++) {
+            if (vector.isNull(row)) {
+                throw invalidValue(row, column, "a value is required");
+            }
+        }
+        switch (vector.type().kind()) {
+            case TIMESTAMP, TIMESTAMPTZ -> {
+                for (int row = 0; row < rows; row++) {
+                    long micros = vector.longAt(row);
+                    if (micros < FIRST_DAY * MICROS_PER_DAY || micros >= END_DAY * MICROS_PER_DAY) {
+                        throw invalidValue(row, column, "the time is outside the years 1 to 9999");
+                    }
+                }
+            }
+            case DATE ->
+                verifyEach(
+                        vector,
+                        column,
+                        "the date is outside the years 1 to 9999",
+                        row -> vector.intAt(row) >= FIRST_DAY && vector.intAt(row) < END_DAY);
+            case BOOLEAN ->
+                verifyEach(
+                        vector,
+                        column,
+                        "a BOOLEAN is 0 or 1",
+                        row -> (vector.bytes().get(ValueLayout.JAVA_BYTE, vector.valuesOffset() + row) & ~1) == 0);
+            case DECIMAL ->
+                verifyEach(
+                        vector,
+                        column,
+                        "the value has too many digits",
+                        row -> vector.decimalAt(row).precision()
+                                <= vector.type().precision());
+            case TEXT -> verifyEach(vector, column, "the text is not UTF-8", row -> isUtf8(vector.sliceAt(row)));
+            default -> {}
+        }
+    }
+
+    private static void verifyEach(ColumnVector vector, Column column, String cause, IntPredicate valid) {
+        for (int row = 0; row < vector.rowCount(); row++) {
+            if (!valid.test(row)) {
+                throw invalidValue(row, column, cause);
+            }
+        }
+    }
+
+    private static boolean isUtf8(MemorySegment text) {
+        try {
+            UTF_8.newDecoder().decode(text.asByteBuffer());
+            return true;
+        } catch (CharacterCodingException e) {
+            return false;
+        }
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalArgumentException(otherwise);
+        }
+    }
+}

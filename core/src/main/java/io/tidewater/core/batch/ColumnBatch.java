@@ -1,0 +1,102 @@
+package io.tidewater.core.batch;
+
+import io.tidewater.core.schema.ColumnType;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * A read-only view of rows in columns. Numbers are little-endian.
+ *
+ * <pre>
+ * u8 version (1) | u8 0 | u16 columns | i32 rows
+ * for each column:  i32 field ID | u8 kind | u8 has nulls | u8 precision | u8 scale | i32 offset of its body
+ * each body, at a multiple of 8:
+ *   if it has nulls: one bit for each row (1 is present), in 64-bit words
+ *   fixed width:     the values, with zero for a null
+ *   TEXT and BLOB:   rows + 1 offsets (i32) into the bytes that follow them
+ * </pre>
+ *
+ * A table's column that a batch leaves out is null. Bytes from outside must pass {@link BatchCheck} before use.
+ */
+public final class ColumnBatch {
+    public static final ValueLayout.OfShort SHORT = ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    public static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    public static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    /** The most that one write may carry. */
+    public static final int MAX_WRITE_BYTES = 32 << 20;
+
+    static final int VERSION = 1;
+    static final int HEADER_BYTES = 8;
+    static final int ENTRY_BYTES = 12;
+
+    private static final ColumnType.Kind[] KINDS = ColumnType.Kind.values();
+    private static final ColumnType[] PLAIN_TYPES = Arrays.stream(KINDS)
+            .map(kind -> kind == ColumnType.Kind.DECIMAL ? null : ColumnType.of(kind))
+            .toArray(ColumnType[]::new);
+
+    private final MemorySegment bytes;
+
+    public ColumnBatch(MemorySegment bytes) {
+        this.bytes = bytes;
+    }
+
+    public static ColumnBatch of(byte[] bytes) {
+        return new ColumnBatch(MemorySegment.ofArray(bytes));
+    }
+
+    public MemorySegment bytes() {
+        return bytes;
+    }
+
+    public int sizeBytes() {
+        return (int) bytes.byteSize();
+    }
+
+    public int rowCount() {
+        return bytes.get(INT, 4);
+    }
+
+    public int columnCount() {
+        return Short.toUnsignedInt(bytes.get(SHORT, 2));
+    }
+
+    public int fieldId(int index) {
+        return bytes.get(INT, entry(index));
+    }
+
+    /** The index of the column with this field ID, or -1. */
+    public int indexOf(int fieldId) {
+        for (int index = 0, count = columnCount(); index < count; index++) {
+            if (fieldId(index) == fieldId) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    public ColumnVector column(int index) {
+        long entry = entry(index);
+        int kind = bytes.get(ValueLayout.JAVA_BYTE, entry + 4);
+        ColumnType type = KINDS[kind] == ColumnType.Kind.DECIMAL
+                ? ColumnType.decimal(
+                        bytes.get(ValueLayout.JAVA_BYTE, entry + 6), bytes.get(ValueLayout.JAVA_BYTE, entry + 7))
+                : PLAIN_TYPES[kind];
+        boolean hasNulls = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) != 0;
+        return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
+    }
+
+    /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */
+    public int checksum() {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.asByteBuffer());
+        return (int) crc.getValue();
+    }
+
+    static long entry(int index) {
+        return HEADER_BYTES + (long) ENTRY_BYTES * index;
+    }
+}

@@ -1,0 +1,260 @@
+package io.tidewater.core.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one column's values. The typed methods take the representation that {@link ColumnVector} describes and trust
+ * the caller to match the column's type; {@link #add(Object)} converts and checks.
+ */
+public final class ColumnBuilder {
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final Column column;
+    private final int widthBytes;
+    private final BitSet nulls = new BitSet();
+    /** The fixed-width values, or where each variable one ends. */
+    private byte[] values = new byte[64];
+
+    private int valueBytes;
+    private byte[] data = new byte[0];
+    private int dataBytes;
+    private int rows;
+
+    ColumnBuilder(Column column) {
+        this.column = column;
+        this.widthBytes = column.type().widthBytes();
+    }
+
+    public Column column() {
+        return column;
+    }
+
+    public int rowCount() {
+        return rows;
+    }
+
+    public void addNull() {
+        nulls.set(rows);
+        if (widthBytes == 0) {
+            addInt(dataBytes);
+        } else {
+            int offset = claim(widthBytes);
+            Arrays.fill(values, offset, offset + widthBytes, (byte) 0);
+        }
+    }
+
+    public void addBoolean(boolean value) {
+        int offset = claim(1);
+        values[offset] = (byte) (value ? 1 : 0);
+    }
+
+    public void addInt(int value) {
+        int offset = claim(4);
+        INT.set(values, offset, value);
+    }
+
+    public void addLong(long value) {
+        int offset = claim(8);
+        LONG.set(values, offset, value);
+    }
+
+    public void addFloat(float value) {
+        addInt(Float.floatToIntBits(value));
+    }
+
+    public void addDouble(double value) {
+        addLong(Double.doubleToLongBits(value));
+    }
+
+    public void addInt128(long high, long low) {
+        int offset = claim(16);
+        LONG.set(values, offset, low);
+        LONG.set(values, offset + 8, high);
+    }
+
+    public void addText(String value) {
+        addBytes(MemorySegment.ofArray(value.getBytes(UTF_8)));
+    }
+
+    public void addBytes(MemorySegment value) {
+        int length = Math.toIntExact(value.byteSize());
+        if (data.length - dataBytes < length) {
+            data = Arrays.copyOf(data, Math.max(Math.addExact(dataBytes, length), data.length * 2));
+        }
+        MemorySegment.copy(value, ValueLayout.JAVA_BYTE, 0, data, dataBytes, length);
+        dataBytes += length;
+        addInt(dataBytes);
+    }
+
+    /** Adds fixed-width values, none of them null, that are already in the batch layout. */
+    public void addValues(MemorySegment source, long offset, int count) {
+        int start = claim(count * widthBytes);
+        MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, values, start, count * widthBytes);
+        rows += count - 1;
+    }
+
+    /** Copies rows from a column of this type, or of one that widens to it. */
+    public void addRows(ColumnVector source, int fromRow, int toRow) {
+        if (widthBytes > 0 && source.type().equals(column.type())) {
+            int first = rows;
+            addValues(source.bytes(), source.valuesOffset() + (long) fromRow * widthBytes, toRow - fromRow);
+            for (int row = fromRow; source.hasNulls() && row < toRow; row++) {
+                if (source.isNull(row)) {
+                    nulls.set(first + row - fromRow);
+                }
+            }
+            return;
+        }
+        for (int row = fromRow; row < toRow; row++) {
+            if (widthBytes == 0 && !source.isNull(row)) {
+                addBytes(source.sliceAt(row));
+            } else {
+                add(source.valueAt(row));
+            }
+        }
+    }
+
+    /**
+     * Adds a Java value of the class that {@link ColumnVector#valueAt} returns, or another number that fits.
+     *
+     * @throws IllegalArgumentException if it does not fit; nothing is added then
+     */
+    public void add(@Nullable Object value) {
+        ColumnType.Kind kind = column.type().kind();
+        try {
+            switch (value) {
+                case null -> addNull();
+                case Boolean flag when kind == ColumnType.Kind.BOOLEAN -> addBoolean(flag);
+                case Number number when kind == ColumnType.Kind.INTEGER -> addInt(Math.toIntExact(whole(number)));
+                case Number number when kind == ColumnType.Kind.BIGINT -> addLong(whole(number));
+                case Number number when kind == ColumnType.Kind.REAL -> addFloat(single(number));
+                case Number number when kind == ColumnType.Kind.DOUBLE -> addDouble(number.doubleValue());
+                case Number number when kind == ColumnType.Kind.DECIMAL -> addDecimal(exact(number));
+                case LocalDate date when kind == ColumnType.Kind.DATE -> addInt(Math.toIntExact(date.toEpochDay()));
+                case LocalDateTime time
+                when kind == ColumnType.Kind.TIMESTAMP -> addInstant(time.toInstant(ZoneOffset.UTC));
+                case Instant time
+                when kind == ColumnType.Kind.TIMESTAMP || kind == ColumnType.Kind.TIMESTAMPTZ -> addInstant(time);
+                case OffsetDateTime time when kind == ColumnType.Kind.TIMESTAMPTZ -> addInstant(time.toInstant());
+                case String text when kind == ColumnType.Kind.TEXT -> addText(text);
+                case byte[] bytes when kind == ColumnType.Kind.BLOB -> addBytes(MemorySegment.ofArray(bytes));
+                case UUID id
+                when kind == ColumnType.Kind.UUID ->
+                    addInt128(id.getMostSignificantBits(), id.getLeastSignificantBits());
+                default ->
+                    throw new IllegalArgumentException(
+                            "a %s is not a %s".formatted(value.getClass().getSimpleName(), column.type()));
+            }
+        } catch (ArithmeticException | NumberFormatException e) {
+            throw new IllegalArgumentException("%s does not fit in %s".formatted(value, column.type()), e);
+        }
+    }
+
+    private void addInstant(Instant time) {
+        addLong(Math.addExact(Math.multiplyExact(time.getEpochSecond(), 1_000_000), time.getNano() / 1_000));
+    }
+
+    private void addDecimal(BigDecimal value) {
+        ColumnType type = column.type();
+        BigDecimal stripped = value.stripTrailingZeros();
+        // Checked before rescaling, which would take minutes on a value such as 1e999999999.
+        if (stripped.signum() != 0
+                && (stripped.scale() > type.scale()
+                        || (long) stripped.precision() - stripped.scale() > type.precision() - type.scale())) {
+            throw new ArithmeticException();
+        }
+        BigInteger unscaled =
+                stripped.setScale(type.scale(), RoundingMode.UNNECESSARY).unscaledValue();
+        if (widthBytes == 8) {
+            addLong(unscaled.longValue());
+        } else {
+            addInt128(unscaled.shiftRight(64).longValue(), unscaled.longValue());
+        }
+    }
+
+    private static long whole(Number number) {
+        return number instanceof Long || number instanceof Integer
+                ? number.longValue()
+                : exact(number).longValueExact();
+    }
+
+    private static float single(Number number) {
+        if (Float.isInfinite(number.floatValue()) && !Double.isInfinite(number.doubleValue())) {
+            throw new ArithmeticException();
+        }
+        return number.floatValue();
+    }
+
+    private static BigDecimal exact(Number number) {
+        return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
+    }
+
+    private int claim(int length) {
+        int offset = valueBytes;
+        if (values.length - offset < length) {
+            values = Arrays.copyOf(values, Math.max(Math.addExact(offset, length), values.length * 2));
+        }
+        valueBytes += length;
+        rows++;
+        return offset;
+    }
+
+    boolean hasNulls() {
+        return !nulls.isEmpty();
+    }
+
+    boolean isAllNull() {
+        return nulls.nextClearBit(0) >= rows;
+    }
+
+    /** Forgets the rows from this one on. */
+    void truncate(int rowCount) {
+        if (rowCount < rows) {
+            nulls.clear(rowCount, rows);
+            rows = rowCount;
+            valueBytes = rowCount * (widthBytes == 0 ? 4 : widthBytes);
+            dataBytes = widthBytes > 0 || rowCount == 0 ? 0 : (int) INT.get(values, valueBytes - 4);
+        }
+    }
+
+    long bodyBytes() {
+        long size = (hasNulls() ? ColumnVector.validityBytes(rows) : 0L)
+                + valueBytes
+                + (widthBytes == 0 ? 4L + dataBytes : 0);
+        return (size + 7) & -8;
+    }
+
+    void writeBody(byte[] out, int bodyOffset) {
+        int offset = bodyOffset;
+        if (hasNulls()) {
+            long[] words = nulls.toLongArray();
+            for (int word = 0; word * 64 < rows; word++, offset += 8) {
+                LONG.set(out, offset, word < words.length ? ~words[word] : -1L);
+            }
+        }
+        offset += widthBytes == 0 ? 4 : 0;
+        System.arraycopy(values, 0, out, offset, valueBytes);
+        System.arraycopy(data, 0, out, offset + valueBytes, dataBytes);
+    }
+}

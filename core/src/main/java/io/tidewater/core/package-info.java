@@ -1,0 +1,2 @@
+/** Positions, tokens, schemas, the batch layout and the wire protocol. */
+package io.tidewater.core;

@@ -1,0 +1,29 @@
+package io.tidewater.core.protocol;
+
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+
+/** The methods that clients call. */
+public final class ClientProtocol {
+    public static final Method<TableRoute.Request, TableRoute> ROUTE =
+            Method.of(1, "route", Method.Lane.CONTROL, TableRoute.Request.class, TableRoute.class);
+
+    /** Goes to the partition's leader; any other node answers {@code NOT_LEADER}. One connection's writes keep their order. */
+    public static final Method<WriteRequest, WriteAck> WRITE =
+            new Method<>(2, "write", Method.Lane.BULK, WriteRequest.CODEC, WriteAck.CODEC);
+
+    public static final Method<StatusRequest, WriteStatus> STATUS =
+            Method.of(3, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
+    public static final Method<QueryRequest, QueryPage> QUERY =
+            Method.of(4, "query", Method.Lane.BULK, QueryRequest.class, QueryPage.class);
+    public static final Method<QueryPage.Next, QueryPage> NEXT_PAGE =
+            Method.of(5, "next page", Method.Lane.BULK, QueryPage.Next.class, QueryPage.class);
+    public static final Method<WaitRequest, Empty> WAIT =
+            Method.of(6, "wait", Method.Lane.CONTROL, WaitRequest.class, Empty.class);
+    public static final Method<Watermarks.Request, Watermarks> WATERMARKS =
+            Method.of(7, "watermarks", Method.Lane.CONTROL, Watermarks.Request.class, Watermarks.class);
+    public static final Method<Empty, NodeUsage.All> USAGE =
+            Method.of(8, "usage", Method.Lane.CONTROL, Empty.class, NodeUsage.All.class);
+
+    private ClientProtocol() {}
+}

@@ -1,0 +1,23 @@
+package io.tidewater.core.protocol;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One SQL statement.
+ *
+ * @param params values for {@code $1}, {@code $2} and so on: null, Boolean, a Number, String or byte[]
+ * @param after the result includes at least these rows
+ * @param at if not empty, the result is read at exactly this cut
+ * @param level for INSERT
+ */
+public record QueryRequest(
+        String sql,
+        List<@Nullable Object> params,
+        List<Token> after,
+        List<Token> at,
+        boolean staleOk,
+        Level level,
+        int timeoutMillis) {}

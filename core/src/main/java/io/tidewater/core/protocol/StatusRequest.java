@@ -1,0 +1,15 @@
+package io.tidewater.core.protocol;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settles an uncertain write.
+ *
+ * @param generation if given, only attempts up to this generation are fenced, so the call is safe to repeat
+ */
+public record StatusRequest(
+        long tableId,
+        String producer,
+        long sequence,
+        @Nullable Integer generation,
+        int timeoutMillis) {}

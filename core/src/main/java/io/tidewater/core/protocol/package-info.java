@@ -1,0 +1,2 @@
+/** What a client and a node say to each other on the native port. */
+package io.tidewater.core.protocol;

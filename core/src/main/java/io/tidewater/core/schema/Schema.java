@@ -1,0 +1,28 @@
+package io.tidewater.core.schema;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One version of a table's own columns, without {@code _partition} and {@code _position}.
+ *
+ * @param version counts from 1
+ * @param lastFieldId the highest field ID ever given out, dropped columns included
+ */
+public record Schema(int version, List<Column> columns, int lastFieldId) {
+    /** Names are compared without regard to case, as in SQL. */
+    public Optional<Column> find(String name) {
+        return columns.stream()
+                .filter(column -> column.name().equalsIgnoreCase(name))
+                .findFirst();
+    }
+
+    public Optional<Column> find(int fieldId) {
+        for (Column column : columns) {
+            if (column.fieldId() == fieldId) {
+                return Optional.of(column);
+            }
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,2 @@
+/** Columns and their types. */
+package io.tidewater.core.schema;

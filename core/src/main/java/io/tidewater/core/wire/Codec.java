@@ -1,0 +1,27 @@
+package io.tidewater.core.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+
+/** Turns a message into a frame's payload and back. */
+public interface Codec<T> {
+    void encode(T value, ByteBuf out);
+
+    /** The buffer is released on return, so copy or retain what the message keeps. */
+    T decode(ByteBuf in);
+
+    /** A codec for a record that is not on the row path. See {@link Records}. */
+    static <T> Codec<T> of(Class<T> type) {
+        return new Codec<>() {
+            @Override
+            public void encode(T value, ByteBuf out) {
+                out.writeBytes(Records.toBytes(value));
+            }
+
+            @Override
+            public T decode(ByteBuf in) {
+                return Records.fromBytes(ByteBufUtil.getBytes(in), type);
+            }
+        };
+    }
+}

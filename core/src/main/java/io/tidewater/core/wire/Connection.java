@@ -1,0 +1,269 @@
+package io.tidewater.core.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.concurrent.ScheduledFuture;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calling end of one TCP connection. Any thread may call; one thread's messages leave in order. Futures complete on
+ * the connection's event loop, so what follows them must not block.
+ *
+ * <p>A call that was certainly never sent fails with outcome {@code NOT_WRITTEN}; one that is cut off or times out
+ * fails with {@code UNKNOWN}. A connection that has closed stays closed.
+ */
+public final class Connection implements AutoCloseable {
+    /** Beyond this many unsent bytes or unanswered calls, new ones are refused. */
+    private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_BYTES;
+
+    private static final int MAX_CALLS = 1 << 16;
+    /** A connection that has brought nothing for this long while calls time out is given up, so a cut heals fast. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private record Call<R>(Codec<R> codec, CompletableFuture<R> answer, ScheduledFuture<?> timer, long sentNanos) {
+        void complete(ByteBuf payload) {
+            try {
+                answer.complete(codec.decode(payload));
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        }
+    }
+
+    private final InetSocketAddress address;
+    private final Channel channel;
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private final AtomicInteger lastCall = new AtomicInteger();
+    private final AtomicLong queuedBytes = new AtomicLong();
+
+    // Owned by the event loop.
+    private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
+    private final List<ByteBuf> beforeHello = new ArrayList<>(0);
+    private boolean welcomed;
+    private boolean probing;
+    private long heardNanos = System.nanoTime();
+    private @Nullable Problem closeReason;
+
+    /** Starts to connect. Calls may be made at once. */
+    public Connection(Network network, InetSocketAddress address, Hello hello) {
+        this.address = address;
+        ChannelFuture connecting = network.connect(
+                address,
+                fresh -> fresh.pipeline()
+                        .addLast(
+                                new FlushConsolidationHandler(256, true),
+                                new Frames.Decoder(Frames.MAX_BYTES),
+                                new Answers()));
+        channel = connecting.channel();
+        connecting.addListener(result -> {
+            if (result.isSuccess()) {
+                channel.writeAndFlush(
+                        Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.request(), hello));
+            } else {
+                channel.close();
+            }
+        });
+        channel.closeFuture().addListener(_ -> failAll());
+    }
+
+    public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request, long timeoutMillis) {
+        CompletableFuture<R> answer = new CompletableFuture<>();
+        int id = 1 + Integer.remainderUnsigned(lastCall.incrementAndGet(), Integer.MAX_VALUE);
+        try {
+            submit(Frames.REQUEST, method, id, request, frame -> {
+                if (!channel.isOpen() || calls.size() >= MAX_CALLS) {
+                    discard(frame);
+                    answer.completeExceptionally(channel.isOpen() ? backedUp() : lost(Outcome.NOT_WRITTEN));
+                    return;
+                }
+                ScheduledFuture<?> timer =
+                        channel.eventLoop().schedule(() -> expire(id, method), timeoutMillis, TimeUnit.MILLISECONDS);
+                calls.put(id, new Call<>(method.response(), answer, timer, System.nanoTime()));
+                write(frame);
+            });
+        } catch (RuntimeException e) {
+            answer.completeExceptionally(e);
+        }
+        return answer;
+    }
+
+    /** Sends without an answer. Messages are lost only when the connection closes, and then all later ones are too. */
+    public <Q> void send(Method<Q, ?> method, Q message) {
+        try {
+            submit(Frames.ONE_WAY, method, 0, message, this::write);
+        } catch (TidewaterException e) {
+            close();
+        }
+    }
+
+    public boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    public CompletableFuture<Void> whenClosed() {
+        return closed;
+    }
+
+    @Override
+    public void close() {
+        channel.close();
+    }
+
+    private <Q> void submit(byte kind, Method<Q, ?> method, int id, Q message, Consumer<ByteBuf> onLoop) {
+        if (queuedBytes.get() > MAX_QUEUED_BYTES) {
+            throw backedUp();
+        }
+        ByteBuf frame = Frames.encode(channel.alloc(), kind, method.id(), id, method.request(), message);
+        queuedBytes.addAndGet(frame.readableBytes());
+        try {
+            if (channel.eventLoop().inEventLoop()) {
+                onLoop.accept(frame);
+            } else {
+                channel.eventLoop().execute(() -> onLoop.accept(frame));
+            }
+        } catch (RejectedExecutionException | IllegalStateException stopped) {
+            discard(frame);
+            throw lost(Outcome.NOT_WRITTEN);
+        }
+    }
+
+    private void write(ByteBuf frame) {
+        if (!channel.isOpen()) {
+            discard(frame);
+        } else if (!welcomed) {
+            beforeHello.add(frame);
+        } else {
+            int size = frame.readableBytes();
+            channel.writeAndFlush(frame).addListener(_ -> queuedBytes.addAndGet(-size));
+        }
+    }
+
+    private void discard(ByteBuf frame) {
+        queuedBytes.addAndGet(-frame.readableBytes());
+        frame.release();
+    }
+
+    private void expire(int id, Method<?, ?> method) {
+        Call<?> call = calls.remove(id);
+        if (call == null) {
+            return;
+        }
+        call.answer()
+                .completeExceptionally(Problem.of(
+                                ErrorCode.TIMEOUT, "%s gave no answer to %s in time".formatted(peer(), method.name()))
+                        .withOutcome(Outcome.UNKNOWN)
+                        .toException());
+        if (heardNanos - call.sentNanos() < 0) {
+            probe();
+        }
+    }
+
+    /** Repeats the greeting's method, which a living server answers at once. */
+    private void probe() {
+        if (probing) {
+            return;
+        }
+        probing = true;
+        long sentNanos = System.nanoTime();
+        if (welcomed) {
+            channel.writeAndFlush(
+                    Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.response(), Empty.VALUE));
+        }
+        channel.eventLoop()
+                .schedule(
+                        () -> {
+                            probing = false;
+                            if (heardNanos - sentNanos < 0) {
+                                channel.close();
+                            }
+                        },
+                        MAX_SILENCE_NANOS,
+                        TimeUnit.NANOSECONDS);
+    }
+
+    private void failAll() {
+        beforeHello.forEach(this::discard);
+        beforeHello.clear();
+        List<Call<?>> open = List.copyOf(calls.values());
+        calls.clear();
+        closed.complete(null);
+        for (Call<?> call : open) {
+            call.timer().cancel(false);
+            call.answer().completeExceptionally(lost(welcomed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN));
+        }
+    }
+
+    private TidewaterException lost(Outcome outcome) {
+        Problem reason =
+                closeReason != null ? closeReason : Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach " + peer());
+        return reason.withOutcome(outcome).toException();
+    }
+
+    private TidewaterException backedUp() {
+        return Problem.of(ErrorCode.OVERLOADED, "Too many requests are waiting for " + peer())
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .toException();
+    }
+
+    private String peer() {
+        return address.getHostString() + ":" + address.getPort();
+    }
+
+    private final class Answers extends SimpleChannelInboundHandler<ByteBuf> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            heardNanos = System.nanoTime();
+            boolean failed = frame.readByte() == Frames.FAILURE;
+            int id = frame.skipBytes(2).readInt();
+            if (id == 0) {
+                aboutConnection(failed, frame);
+                return;
+            }
+            Call<?> call = calls.remove(id);
+            if (call == null) {
+                return;
+            }
+            call.timer().cancel(false);
+            if (failed) {
+                call.answer().completeExceptionally(Frames.PROBLEM.decode(frame).toException());
+            } else {
+                call.complete(frame);
+            }
+        }
+
+        private void aboutConnection(boolean failed, ByteBuf payload) {
+            if (failed) {
+                closeReason = Frames.PROBLEM.decode(payload);
+                channel.close();
+            } else if (!welcomed) {
+                welcomed = true;
+                List<ByteBuf> waiting = List.copyOf(beforeHello);
+                beforeHello.clear();
+                waiting.forEach(Connection.this::write);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+    }
+}

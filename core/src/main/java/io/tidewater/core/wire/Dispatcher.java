@@ -1,0 +1,218 @@
+package io.tidewater.core.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The answering end of connections: lets callers in and hands their requests to handlers.
+ *
+ * @param <C> what is known about a caller who was let in
+ */
+public final class Dispatcher<C> {
+    private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
+
+    /** A connection with this many unanswered requests is not read until some are answered. */
+    private static final int MAX_OPEN_REQUESTS = 1 << 16;
+
+    /** Runs on the connection's event loop, in the order of arrival, and must not block. */
+    public interface Handler<Q, R, C> {
+        CompletableFuture<R> handle(Q request, C caller);
+    }
+
+    private record Route<Q, R, C>(Method<Q, R> method, Handler<Q, R, C> handler) {}
+
+    private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
+    private final Function<Hello, C> admit;
+
+    /** {@code admit} throws a {@link TidewaterException} to turn a caller away. It must verify any node ID. */
+    public Dispatcher(Function<Hello, C> admit) {
+        this.admit = admit;
+    }
+
+    public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
+        if (routes.putIfAbsent(method.id(), new Route<>(method, handler)) != null) {
+            throw new IllegalStateException("Method ID %d of %s is taken".formatted(method.id(), method.name()));
+        }
+    }
+
+    /** Calls a handler of this process directly. */
+    @SuppressWarnings("unchecked")
+    public <Q, R> CompletableFuture<R> callLocally(Method<Q, R> method, Q request, C caller) {
+        try {
+            return ((Route<Q, R, C>) route(method.id())).handler().handle(request, caller);
+        } catch (RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** Sets up an accepted connection. */
+    public void attach(Channel channel) {
+        Frames.Decoder decoder = new Frames.Decoder(Frames.MAX_HELLO_BYTES);
+        channel.pipeline().addLast(new FlushConsolidationHandler(256, true), decoder, new Requests(decoder));
+    }
+
+    private Route<?, ?, C> route(int methodId) {
+        Route<?, ?, C> route = routes.get(methodId);
+        if (route == null) {
+            throw Problem.of(ErrorCode.UNAVAILABLE, "This node does not serve method %d now".formatted(methodId))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+        return route;
+    }
+
+    private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
+        private final Frames.Decoder decoder;
+        private @Nullable C caller;
+        private boolean fromNode;
+        private int openRequests;
+
+        Requests(Frames.Decoder decoder) {
+            this.decoder = decoder;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+            boolean wantsAnswer = frame.readByte() == Frames.REQUEST;
+            int methodId = frame.readUnsignedShort();
+            int call = frame.readInt();
+            if (methodId == Hello.METHOD.id()) {
+                greet(context, frame);
+                return;
+            }
+            if (caller == null) {
+                throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "A connection must start with a greeting");
+            }
+            try {
+                if (methodId >= Method.FIRST_PEER_ID && !fromNode) {
+                    throw new TidewaterException(ErrorCode.FORBIDDEN, "Method %d is for nodes".formatted(methodId));
+                }
+                run(context, route(methodId), frame, caller, wantsAnswer, call);
+            } catch (RuntimeException e) {
+                Problem problem = describe(e);
+                if (wantsAnswer) {
+                    context.writeAndFlush(
+                            Frames.encode(context.alloc(), Frames.FAILURE, methodId, call, Frames.PROBLEM, problem));
+                }
+            }
+        }
+
+        private void greet(ChannelHandlerContext context, ByteBuf payload) {
+            if (caller == null) {
+                Hello hello = decode(Hello.METHOD, payload);
+                if (hello.protocolVersion() != Hello.PROTOCOL_VERSION) {
+                    throw new TidewaterException(
+                            ErrorCode.INVALID_REQUEST,
+                            "This node speaks protocol %d, not %d"
+                                    .formatted(Hello.PROTOCOL_VERSION, hello.protocolVersion()));
+                }
+                caller = admit.apply(hello);
+                fromNode = hello.nodeId() != null;
+                decoder.allowFullSize();
+            }
+            context.writeAndFlush(
+                    Frames.encode(context.alloc(), Frames.ANSWER, 0, 0, Hello.METHOD.response(), Empty.VALUE));
+        }
+
+        private <Q, R> void run(
+                ChannelHandlerContext context,
+                Route<Q, R, C> route,
+                ByteBuf payload,
+                C from,
+                boolean wantsAnswer,
+                int call) {
+            Method<Q, R> method = route.method();
+            CompletableFuture<R> answer = route.handler().handle(decode(method, payload), from);
+            if (!wantsAnswer) {
+                return;
+            }
+            openRequests++;
+            paceReading(context);
+            answer.whenComplete((value, failure) -> {
+                if (context.executor().inEventLoop()) {
+                    reply(context, method, call, value, failure);
+                } else if (!context.executor().isShuttingDown()) {
+                    context.executor().execute(() -> reply(context, method, call, value, failure));
+                }
+            });
+        }
+
+        private <R> void reply(
+                ChannelHandlerContext context, Method<?, R> method, int call, R value, @Nullable Throwable failure) {
+            ByteBuf frame;
+            try {
+                frame = failure == null
+                        ? Frames.encode(context.alloc(), Frames.ANSWER, method.id(), call, method.response(), value)
+                        : Frames.encode(
+                                context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(failure));
+            } catch (RuntimeException e) {
+                frame = Frames.encode(context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(e));
+            }
+            context.writeAndFlush(frame, context.voidPromise());
+            openRequests--;
+            paceReading(context);
+        }
+
+        private void paceReading(ChannelHandlerContext context) {
+            context.channel()
+                    .config()
+                    .setAutoRead(openRequests < MAX_OPEN_REQUESTS
+                            && context.channel().isWritable());
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            paceReading(context);
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause instanceof IOException || !context.channel().isActive()) {
+                context.close();
+                return;
+            }
+            Problem problem = cause instanceof CorruptedFrameException
+                    ? Problem.of(ErrorCode.INVALID_REQUEST, "A frame is damaged: " + cause.getMessage())
+                    : describe(cause);
+            context.writeAndFlush(Frames.encode(context.alloc(), Frames.FAILURE, 0, 0, Frames.PROBLEM, problem))
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private static <Q> Q decode(Method<Q, ?> method, ByteBuf payload) {
+        try {
+            return method.request().decode(payload);
+        } catch (RuntimeException e) {
+            throw Problem.of(
+                            ErrorCode.INVALID_REQUEST,
+                            "Cannot read a %s request: %s".formatted(method.name(), e.getMessage()))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+    }
+
+    private static Problem describe(Throwable failure) {
+        TidewaterException known = TidewaterException.from(failure);
+        if (known.code() == ErrorCode.INTERNAL) {
+            LOG.error("A request failed unexpectedly", known);
+        }
+        return known.problem();
+    }
+}

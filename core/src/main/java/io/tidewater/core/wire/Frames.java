@@ -1,0 +1,100 @@
+package io.tidewater.core.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The frame, in big-endian order.
+ *
+ * <pre>
+ * i32 length of all that follows | u32 CRC32C of all that follows it | u8 kind | u16 method | i32 call | payload
+ * </pre>
+ */
+final class Frames {
+    static final int MAX_BYTES = 64 << 20;
+    /** The limit until the caller has been let in. */
+    static final int MAX_HELLO_BYTES = 4 << 10;
+
+    static final byte REQUEST = 1;
+    static final byte ONE_WAY = 2;
+    static final byte ANSWER = 3;
+    /** Carries a {@code Problem}. With call 0 it is about the connection, which then closes. */
+    static final byte FAILURE = 4;
+
+    static final Codec<Problem> PROBLEM = Codec.of(Problem.class);
+
+    private static final int MIN_BYTES = 11;
+
+    private Frames() {}
+
+    static <T> ByteBuf encode(ByteBufAllocator allocator, byte kind, int method, int call, Codec<T> codec, T value) {
+        ByteBuf frame = allocator.ioBuffer();
+        try {
+            frame.writeLong(0).writeByte(kind).writeShort(method).writeInt(call);
+            codec.encode(value, frame);
+            int length = frame.readableBytes() - 4;
+            if (length > MAX_BYTES) {
+                throw new TidewaterException(
+                        ErrorCode.TOO_LARGE,
+                        "A message takes %,d bytes and the limit is %,d".formatted(length, MAX_BYTES));
+            }
+            return frame.setInt(0, length).setInt(4, checksum(frame, 8, length - 4));
+        } catch (RuntimeException e) {
+            frame.release();
+            throw e;
+        }
+    }
+
+    private static int checksum(ByteBuf bytes, int offset, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.internalNioBuffer(offset, length));
+        return (int) crc.getValue();
+    }
+
+    /** Passes on each verified frame from its kind onward. After a damaged one it passes on nothing. */
+    static final class Decoder extends ByteToMessageDecoder {
+        private int maxBytes;
+        private boolean damaged;
+
+        Decoder(int maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        void allowFullSize() {
+            maxBytes = MAX_BYTES;
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (damaged) {
+                in.skipBytes(in.readableBytes());
+            }
+            if (in.readableBytes() < 4) {
+                return;
+            }
+            int start = in.readerIndex();
+            int length = in.getInt(start);
+            if (length < MIN_BYTES || length > maxBytes) {
+                damaged = true;
+                throw new CorruptedFrameException(
+                        "its length is %d, outside %d to %d".formatted(length, MIN_BYTES, maxBytes));
+            }
+            if (in.readableBytes() - 4 < length) {
+                return;
+            }
+            if (in.getInt(start + 4) != checksum(in, start + 8, length - 4)) {
+                damaged = true;
+                throw new CorruptedFrameException("its checksum does not match");
+            }
+            out.add(in.skipBytes(8).readRetainedSlice(length - 4));
+        }
+    }
+}

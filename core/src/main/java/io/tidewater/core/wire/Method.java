@@ -1,0 +1,21 @@
+package io.tidewater.core.wire;
+
+/**
+ * One kind of request. IDs are fixed for good and come in blocks: clients 1 to 99, controller 100, log 200, lake 300,
+ * scans 400, SQL 500, views and search 600, watermarks and forwarding 700.
+ */
+public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
+    /** Methods from this ID on are for nodes alone. */
+    public static final int FIRST_PEER_ID = 100;
+
+    /** Two nodes have a connection for each lane in use, so that big messages do not delay urgent ones. */
+    public enum Lane {
+        CONTROL,
+        LOG,
+        BULK
+    }
+
+    public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {
+        return new Method<>(id, name, lane, Codec.of(request), Codec.of(response));
+    }
+}

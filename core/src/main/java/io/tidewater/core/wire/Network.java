@@ -1,0 +1,94 @@
+package io.tidewater.core.wire;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** The threads that run sockets: on epoll where there is one, and on Java's selectors elsewhere. */
+public final class Network implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    private final boolean epoll = Epoll.isAvailable();
+    private final EventLoopGroup loops;
+
+    public Network(String name, int threads) {
+        loops = new MultiThreadIoEventLoopGroup(
+                threads,
+                new DefaultThreadFactory(name, true),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    /** Reads {@code host:port}. */
+    public static InetSocketAddress parseAddress(String address) {
+        URI uri = URI.create("//" + address);
+        if (uri.getHost() == null || uri.getPort() < 0) {
+            throw new IllegalArgumentException("'%s' is not host:port".formatted(address));
+        }
+        return new InetSocketAddress(uri.getHost(), uri.getPort());
+    }
+
+    public EventLoopGroup loops() {
+        return loops;
+    }
+
+    /** Listens, and gives each new connection to {@code setUp}. */
+    public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, 16_384)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(initializer(setUp))
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new UncheckedIOException(new IOException(
+                    "Cannot listen on %s: %s".formatted(address, bound.cause().getMessage()), bound.cause()));
+        }
+        return bound.channel();
+    }
+
+    ChannelFuture connect(InetSocketAddress address, Consumer<Channel> setUp) {
+        return new Bootstrap()
+                .group(loops)
+                .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.SO_KEEPALIVE, true)
+                .handler(initializer(setUp))
+                .connect(address);
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> setUp) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                setUp.accept(channel);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2_000);
+    }
+}

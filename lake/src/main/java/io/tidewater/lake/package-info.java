@@ -1,0 +1,2 @@
+/** Sealing, the Iceberg catalog and its upkeep. */
+package io.tidewater.lake;

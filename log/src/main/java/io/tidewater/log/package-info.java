@@ -1,0 +1,2 @@
+/** The write-ahead log, replication and the hot tier. */
+package io.tidewater.log;

@@ -1,0 +1,2 @@
+/** Access to the object store, and the local file cache. */
+package io.tidewater.objects;

@@ -1,0 +1,2 @@
+/** SQL, views and search over both tiers. */
+package io.tidewater.query;

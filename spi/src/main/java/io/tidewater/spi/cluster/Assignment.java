@@ -1,0 +1,21 @@
+package io.tidewater.spi.cluster;
+
+import java.util.List;
+
+/**
+ * The newest epoch issued for one partition.
+ *
+ * <p>The leader named here runs the recovery: it fences a quorum of {@code activeReplicas} at {@code epoch}, takes the
+ * highest log, and commits its start record on a quorum of {@code replicas}. If the two sets differ, it then calls
+ * {@link Cluster#activate} and answers nothing until an assignment shows them equal.
+ *
+ * @param leaderRunId the one run of the leader's process that may use this epoch
+ * @param activeReplicas the set whose logs hold all that is replicated; empty if no log can exist yet, as for a new
+ *     table or after a restore, and then the leader starts from the catalog
+ */
+public record Assignment(
+        int epoch, String leader, long leaderRunId, List<String> replicas, List<String> activeReplicas) {
+    public boolean isActive() {
+        return replicas.size() == activeReplicas.size() && activeReplicas.containsAll(replicas);
+    }
+}

@@ -1,0 +1,51 @@
+package io.tidewater.spi.cluster;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * An immutable picture of the controller's decisions. Parts that have not changed are shared with the previous one,
+ * so {@code ==} finds them cheaply.
+ *
+ * @param version rises with every change within an incarnation
+ * @param incarnation rises with every restore from the store; 0 until this node has registered
+ * @param tables by ID
+ */
+public record ClusterState(
+        long version, long incarnation, Map<String, Member> members, Map<Long, TablePlacement> tables) {
+    public static final ClusterState UNKNOWN = new ClusterState(0, 0, Map.of(), Map.of());
+
+    /** Names are compared without regard to case. Tables, views and indexes share one namespace. */
+    public Optional<TablePlacement> findTable(String name) {
+        return find(table -> table.name().equalsIgnoreCase(name));
+    }
+
+    public Optional<TablePlacement> findTableOfView(String name) {
+        return find(table -> table.views().stream().anyMatch(view -> view.name().equalsIgnoreCase(name)));
+    }
+
+    public Optional<TablePlacement> findTableOfIndex(String name) {
+        return find(
+                table -> table.indexes().stream().anyMatch(index -> index.name().equalsIgnoreCase(name)));
+    }
+
+    /** Fails with NOT_FOUND if the table has been dropped. */
+    public TablePlacement table(long tableId) {
+        TablePlacement table = tables.get(tableId);
+        if (table == null) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+        }
+        return table;
+    }
+
+    private Optional<TablePlacement> find(Predicate<TableDefinition> wanted) {
+        return tables.values().stream()
+                .filter(table -> wanted.test(table.definition()))
+                .findFirst();
+    }
+}

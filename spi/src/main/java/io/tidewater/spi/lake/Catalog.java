@@ -1,0 +1,24 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.Deadline;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The tables in the object store. Any thread may call, and only {@link TableVersion#files} blocks. */
+public interface Catalog {
+    /** The newest version that this node knows. Once it knows one, this works while the store is down. */
+    CompletableFuture<TableVersion> pin(long tableId, Deadline deadline);
+
+    /** A version with every commit made before this call. */
+    CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline);
+
+    /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
+    long @Nullable [] knownBoundary(long tableId);
+
+    /** Hears a table's ID when this node learns a newer version. It must not block. */
+    void onVersion(LongConsumer listener);
+
+    /** Someone waits for rows that this node leads and has replicated to become durable: seals them at once. */
+    void sealNow(long tableId);
+}

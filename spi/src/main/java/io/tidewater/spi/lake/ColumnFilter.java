@@ -1,0 +1,25 @@
+package io.tidewater.spi.lake;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition that every wanted row meets, by which files and hot rows may be skipped. It never replaces the query's
+ * own filter. Values are Long for whole numbers, days and microseconds, and String for TEXT.
+ *
+ * @param lower inclusive, or null for no limit
+ * @param anyOf if not empty, the value is one of these
+ */
+public record ColumnFilter(
+        int fieldId, @Nullable Object lower, @Nullable Object upper, List<Object> anyOf) {
+    public ColumnFilter {
+        lower = lower == null ? null : widen(lower);
+        upper = upper == null ? null : widen(upper);
+        anyOf = anyOf.stream().map(ColumnFilter::widen).toList();
+    }
+
+    /** Small numbers come off the wire as Integer. */
+    private static Object widen(Object value) {
+        return value instanceof Integer small ? Long.valueOf(small) : value;
+    }
+}

@@ -1,0 +1,23 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+
+/** What the controller and the log need from the store. Calls block, and fail with UNAVAILABLE at the deadline. */
+public interface DurableTables {
+    /**
+     * Creates the Iceberg table or brings it up to this definition, and moves its pointer to this incarnation, after
+     * which commits of an older one are refused. It is safe to repeat, and never goes back in revision or incarnation.
+     *
+     * @return the highest epoch that the catalog has seen in any partition
+     */
+    int define(TableDefinition table, long incarnation, Deadline deadline);
+
+    /** Closes a dropped table to commits, and deletes its objects once no query uses them. It is safe to repeat. */
+    void drop(long tableId, Deadline deadline);
+
+    /** By partition, the whole durable state, with every commit made before this call. */
+    List<PartitionState> loadState(long tableId, Deadline deadline);
+}

@@ -1,0 +1,36 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a table's Parquet files. Calls block, and use about one core each. */
+public interface ParquetFiles {
+    /**
+     * A local file that is ready for upload.
+     *
+     * @param day for a file that was split by time, its day since 1970, or null for rows without a time
+     */
+    record Written(
+            Path path,
+            long sizeBytes,
+            long rowCount,
+            List<ColumnBounds> bounds,
+            @Nullable Integer day) {}
+
+    /**
+     * How to merge files. Rows come out ordered by key and time.
+     *
+     * @param splitByDay whether each output file holds one day of the time column
+     * @param dropBeforeMicros rows whose time is below this are left out; {@code Cut.NO_FLOOR} keeps all
+     */
+    record Merge(boolean splitByDay, long targetFileBytes, long dropBeforeMicros) {}
+
+    /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
+    Written seal(TableDefinition table, HotRows rows);
+
+    /** Rewrites files under the table's newest schema, keeping each row's partition and position. */
+    List<Written> merge(TableDefinition table, List<Path> inputs, Merge how);
+}

@@ -1,0 +1,29 @@
+package io.tidewater.spi.lake;
+
+import io.tidewater.core.Deadline;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One committed version of a table. None of its files is deleted until this is closed. */
+public interface TableVersion extends AutoCloseable {
+    /** Rises with each commit. */
+    long version();
+
+    /** By partition, the position up to which the files hold every row, and beyond which they hold none. */
+    long[] boundary();
+
+    /** Rows whose time is below this may have been removed. {@code Cut.NO_FLOOR} if none has. */
+    long retentionFloorMicros();
+
+    /**
+     * The files that may hold wanted rows, each once. It blocks on the store for manifests that are not cached, and
+     * streams. Close the stream.
+     *
+     * @param after if given, files known to hold nothing beyond these positions are left out
+     */
+    Stream<DataFile> files(List<ColumnFilter> filters, long @Nullable [] after, Deadline deadline);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,2 @@
+/** The cold tier, as the rest of a node sees it. */
+package io.tidewater.spi.lake;

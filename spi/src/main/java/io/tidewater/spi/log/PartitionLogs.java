@@ -1,0 +1,36 @@
+package io.tidewater.spi.log;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The partitions that this node leads. Any thread may call, and nothing here blocks. A call for a partition that it does
+ * not lead, or not yet, fails with NOT_LEADER. Futures complete on the log's thread, so what follows must be short.
+ */
+public interface PartitionLogs {
+    /**
+     * Sequences a batch that has passed {@code BatchCheck}. One thread's calls keep their order. It completes at the
+     * level asked for, or at replicated if that is durable. A failure always has an outcome, and comes by the request's
+     * timeout.
+     */
+    CompletableFuture<WriteAck> append(WriteRequest request);
+
+    /** Settles a write. A written one is reported as replicated. */
+    CompletableFuture<WriteStatus> status(StatusRequest request);
+
+    /** The partitions of a table whose figures this node can prove now, in order. */
+    CompletableFuture<List<LedPartition>> prove(long tableId);
+
+    /**
+     * Completes once each position has survived and is replicated, or only accepted if {@code level} says so. It fails
+     * with POSITION_LOST if one lies beyond its epoch's surviving end, and with TIMEOUT at the deadline.
+     */
+    CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline);
+}

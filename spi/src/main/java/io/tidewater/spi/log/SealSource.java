@@ -1,0 +1,27 @@
+package io.tidewater.spi.log;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The log's side of the handoff. Any thread may call, and nothing here blocks. */
+public interface SealSource {
+    /**
+     * Takes the replicated records that follow the given marks, in the partitions that this node leads, up to about
+     * {@code maxBytes} in all and fairly among partitions. A partition without a mark, or whose mark is below the durable
+     * end that the log knows, starts at that end.
+     */
+    CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes);
+
+    /** Bytes of this table's replicated rows that are not durable yet, in the partitions that this node leads. */
+    long backlogBytes(long tableId);
+
+    /** The share of the tightest budget for rows that are not yet durable that is in use, from 0 to 1. */
+    double pressure();
+
+    /**
+     * Says that the catalog holds all records up to these marks, by partition. The log passes that on to its followers,
+     * and trims. Marks never lower what it knows.
+     */
+    void markDurable(long tableId, List<LogMark> ends);
+}

@@ -1,0 +1,21 @@
+package io.tidewater.spi.node;
+
+import java.nio.file.Path;
+
+/**
+ * What each part of a node starts with.
+ *
+ * @param runId names this run of this process, and is drawn at random
+ * @param directory holds all the node's state; each part keeps to a folder of its own in it
+ * @param cores what pools are sized from
+ * @param memoryBytes the whole process's budget, heap included, from which defaults are sized
+ */
+public record NodeContext(
+        String nodeId,
+        long runId,
+        Path directory,
+        int cores,
+        long memoryBytes,
+        Settings settings,
+        Metrics metrics,
+        Peers peers) {}

@@ -1,0 +1,30 @@
+package io.tidewater.spi.node;
+
+import io.tidewater.core.wire.Method;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Messages between nodes. Any thread may call. Handlers and the futures' callbacks run on network threads and must not
+ * block. A message to this node itself goes straight to the handler, unencoded.
+ */
+public interface Peers {
+    /** Fails with a {@code TidewaterException}: the handler's own, or UNAVAILABLE or TIMEOUT with an outcome. */
+    <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis);
+
+    /** Sends without an answer. One thread's messages on one lane arrive in order, though some may be lost. */
+    <Q> void send(String nodeId, Method<Q, ?> method, Q message);
+
+    /** The handler gets the request and the caller's node ID. */
+    <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler);
+
+    /** Records a node's native {@code host:port}. The controller's client calls this for voters and members. */
+    void locate(String nodeId, String address);
+
+    /** Hears a node's ID when a connection to it breaks or is refused: the first sign of {@code kill -9}. */
+    void onDisconnect(Consumer<String> listener);
+
+    /** Drops the connections to a node that has gone silent, so that the next message opens a fresh one. */
+    void reconnect(String nodeId);
+}

@@ -1,0 +1,144 @@
+package io.tidewater.spi.node;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Connection;
+import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Hello;
+import io.tidewater.core.wire.Method;
+import io.tidewater.core.wire.Network;
+import io.tidewater.spi.sql.Access;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Peers} over the native port, with a connection for each node and lane in use. */
+public final class SocketPeers implements Peers, AutoCloseable {
+    /** A caller on the native port. {@code nodeId} is empty for a client. */
+    public record Caller(String nodeId, Access access) {}
+
+    /** A node that refused a connection is tried again after this long. */
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private record Line(String nodeId, Method.Lane lane) {}
+
+    private record Dialled(Connection connection, long atNanos) {}
+
+    private final Caller self;
+    private final Hello hello;
+    private final Network network;
+    private final Dispatcher<Caller> dispatcher;
+    private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
+
+    public SocketPeers(String nodeId, @Nullable String secret, Network network, Dispatcher<Caller> dispatcher) {
+        this.self = new Caller(nodeId, Access.ALL);
+        this.hello = Hello.ofNode(nodeId, secret);
+        this.network = network;
+        this.dispatcher = dispatcher;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
+        if (nodeId.equals(self.nodeId())) {
+            return dispatcher
+                    .callLocally(method, request, self)
+                    .copy()
+                    .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(TidewaterException.from(failure)));
+        }
+        Connection connection = connection(nodeId, method.lane());
+        if (connection == null) {
+            return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach node " + nodeId)
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException());
+        }
+        return connection.call(method, request, timeoutMillis);
+    }
+
+    @Override
+    public <Q> void send(String nodeId, Method<Q, ?> method, Q message) {
+        if (nodeId.equals(self.nodeId())) {
+            dispatcher.callLocally(method, message, self);
+            return;
+        }
+        Connection connection = connection(nodeId, method.lane());
+        if (connection != null) {
+            connection.send(method, message);
+        }
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler) {
+        dispatcher.serve(method, (request, caller) -> handler.apply(request, caller.nodeId()));
+    }
+
+    @Override
+    public void locate(String nodeId, String address) {
+        String previous = addresses.put(nodeId, address);
+        if (previous != null && !previous.equals(address)) {
+            reconnect(nodeId);
+        }
+    }
+
+    @Override
+    public void onDisconnect(Consumer<String> listener) {
+        disconnectListeners.add(listener);
+    }
+
+    @Override
+    public void reconnect(String nodeId) {
+        for (Method.Lane lane : Method.Lane.values()) {
+            Dialled dialled = lines.remove(new Line(nodeId, lane));
+            if (dialled != null) {
+                dialled.connection().close();
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        disconnectListeners.clear();
+        List<String> nodes = List.copyOf(addresses.keySet());
+        addresses.clear();
+        nodes.forEach(this::reconnect);
+    }
+
+    private @Nullable Connection connection(String nodeId, Method.Lane lane) {
+        Line line = new Line(nodeId, lane);
+        Dialled dialled = lines.get(line);
+        return dialled != null && dialled.connection().isOpen() ? dialled.connection() : dial(line);
+    }
+
+    private synchronized @Nullable Connection dial(Line line) {
+        Dialled last = lines.get(line);
+        if (last != null && last.connection().isOpen()) {
+            return last.connection();
+        }
+        String address = addresses.get(line.nodeId());
+        if (address == null || (last != null && System.nanoTime() - last.atNanos() < REDIAL_NANOS)) {
+            return null;
+        }
+        Dialled fresh = new Dialled(new Connection(network, Network.parseAddress(address), hello), System.nanoTime());
+        lines.put(line, fresh);
+        fresh.connection()
+                .whenClosed()
+                .thenRunAsync(
+                        () -> {
+                            if (fresh.equals(lines.get(line))) {
+                                disconnectListeners.forEach(listener -> listener.accept(line.nodeId()));
+                            }
+                        },
+                        network.loops());
+        return fresh.connection();
+    }
+}

@@ -1,0 +1,33 @@
+package io.tidewater.spi.objects;
+
+import io.tidewater.core.Deadline;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Local, bounded, checksummed copies of immutable objects. Calls block. */
+public interface FileCache {
+    /** A local file that stays in place until this is closed. */
+    interface Lease extends AutoCloseable {
+        Path path();
+
+        /** What this call had to fetch from the store. */
+        long fetchedBytes();
+
+        @Override
+        void close();
+    }
+
+    record Piece(long offset, long length) {}
+
+    /** The whole object. */
+    Lease open(String key, long sizeBytes, Deadline deadline);
+
+    /** A file of the object's size in which these pieces are whole. Other parts may be holes, and must not be read. */
+    Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline);
+
+    /** A new path on the cache's disk, to write a file that will be uploaded. What is left there goes at the next start. */
+    Path scratchFile();
+
+    /** Moves a file that has just been uploaded into the cache. */
+    void adopt(String key, Path file);
+}

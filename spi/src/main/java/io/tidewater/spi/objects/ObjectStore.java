@@ -1,0 +1,61 @@
+package io.tidewater.spi.objects;
+
+import io.tidewater.core.Deadline;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bucket and prefix. Calls block, so make them from virtual threads or a pool. They retry by the store policy until
+ * the deadline, then fail with UNAVAILABLE. A put or delete that failed may still be applied later.
+ */
+public interface ObjectStore {
+    /** Which requests go first when the store is slow. */
+    enum Priority {
+        /** Someone waits for it: commits and queries. */
+        URGENT,
+        /** Sealed files. */
+        BACKLOG,
+        /** Compaction, collection, and pieces of views and indexes. */
+        BACKGROUND
+    }
+
+    record Versioned(byte[] bytes, String etag) {}
+
+    record Entry(String key, long sizeBytes, Instant modified) {}
+
+    /** The same store, at another priority. It starts at URGENT. */
+    ObjectStore at(Priority priority);
+
+    /** Empty only if the store said definitely that there is no such key. */
+    Optional<Versioned> get(String key, Deadline deadline);
+
+    /** Fails with NOT_FOUND if there is no such key. */
+    byte[] getRange(String key, long offset, int length, Deadline deadline);
+
+    /** For keys that are only ever given one content. */
+    void put(String key, byte[] bytes, Deadline deadline);
+
+    void putFile(String key, Path file, Deadline deadline);
+
+    /**
+     * Makes one attempt at a conditional PUT. With a null {@code etag} the key must be absent.
+     *
+     * @return the new ETag, or empty if the outcome is unknown, as after a timeout, 409 or 412: read back
+     */
+    Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline);
+
+    /** One page of the keys with this prefix that sort after {@code startAfter}. It is empty at the end. */
+    List<Entry> list(String prefix, String startAfter, Deadline deadline);
+
+    void delete(Collection<String> keys, Deadline deadline);
+
+    /** The {@code s3://} location of a key, for Iceberg's metadata. */
+    String locationOf(String key);
+
+    /** Whether recent requests have all failed. It clears by itself when the store is back. */
+    boolean isKnownDown();
+}

@@ -1,0 +1,2 @@
+/** Contracts between the parts of a node. */
+package io.tidewater.spi;

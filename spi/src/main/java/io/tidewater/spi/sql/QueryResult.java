@@ -1,0 +1,20 @@
+package io.tidewater.spi.sql;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import org.jspecify.annotations.Nullable;
+
+/** A running statement. One thread reads it; any may close it, which cancels it. */
+public interface QueryResult extends AutoCloseable {
+    QueryPage.Head head();
+
+    /** What kind of statement it is, as PostgreSQL would tag it: SELECT, INSERT, CREATE TABLE and so on. */
+    String command();
+
+    /** Blocks for the next rows. Null means that the result is whole; a failure may come at any point. */
+    @Nullable
+    ColumnBatch next();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,2 @@
+/** SQL as a node's interfaces see it. */
+package io.tidewater.spi.sql;

@@ -1,0 +1,25 @@
+package io.tidewater.spi.stage;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.Watermarks;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns a query's tokens into the cut that it reads. */
+public interface Cuts {
+    /** A cut in which every position is replicated, with the partitions that were read at an older position. */
+    record Chosen(Cut cut, List<Laggard> behind) {}
+
+    /**
+     * With {@code at} tokens, exactly their cut; otherwise all that was replicated before this call, and at least the
+     * {@code after} tokens. Tokens of other tables are ignored, unless their table no longer exists. It fails with
+     * POSITION_LOST, INVALID_TOKEN, CUT_EXPIRED, or UNAVAILABLE naming a partition.
+     */
+    CompletableFuture<Chosen> choose(
+            long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
+
+    CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
+}

@@ -1,0 +1,23 @@
+package io.tidewater.spi.stage;
+
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of views and indexes on this node. Any thread may call, and nothing here blocks. */
+public interface DerivedStages {
+    /**
+     * How far one view or index has got.
+     *
+     * @param positions by partition: all rows up to it are in pieces. Only those of partitions that this node leads are
+     *     used. While it leads one, the figure never falls and never passes the replicated position
+     * @param reason why it is slow, such as a backfill's progress or its last failure; empty when all is well
+     */
+    record Progress(long[] positions, String reason) {}
+
+    /** By the view's or index's ID. Null if it has not started here. */
+    @Nullable
+    Progress progress(long tableId, long stageId);
+
+    /** Hears a table's ID when one of its views or indexes has advanced. It must not block. */
+    void onProgress(LongConsumer listener);
+}

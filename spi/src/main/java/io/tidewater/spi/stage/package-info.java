@@ -1,0 +1,2 @@
+/** Watermarks and the cuts that queries read at. */
+package io.tidewater.spi.stage;

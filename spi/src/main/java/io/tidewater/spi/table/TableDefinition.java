@@ -1,0 +1,46 @@
+package io.tidewater.spi.table;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A table with all that hangs on it.
+ *
+ * @param id positive, drawn at random, and never used again
+ * @param revision rises with every change to this record
+ * @param schemas every version, oldest first, since old cuts are read under theirs
+ * @param timeFieldId the TIMESTAMP, TIMESTAMPTZ or DATE column that orders history, or {@link #NO_FIELD}
+ * @param keyFieldId the column that lookups go by, or {@link #NO_FIELD}
+ * @param retentionMillis how long rows are kept, by the time column; 0 keeps them for ever
+ */
+public record TableDefinition(
+        long id,
+        String name,
+        long revision,
+        int partitionCount,
+        List<Schema> schemas,
+        int timeFieldId,
+        int keyFieldId,
+        long retentionMillis,
+        List<ViewDefinition> views,
+        List<IndexDefinition> indexes) {
+    public static final int NO_FIELD = 0;
+
+    public Schema schema() {
+        return schemas.getLast();
+    }
+
+    public Schema schema(int version) {
+        return schemas.get(version - 1);
+    }
+
+    public Optional<Column> timeColumn() {
+        return schema().find(timeFieldId);
+    }
+
+    public Optional<Column> keyColumn() {
+        return schema().find(keyFieldId);
+    }
+}
