@@ -1,0 +1,45 @@
+package io.tidewater.query.engine;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ResultColumn;
+import java.util.List;
+
+/**
+ * Runs SQL on this node. Any thread may call, virtual ones too, and calls block. The time zone is UTC.
+ *
+ * <p>Every failure is a {@code TidewaterException}: INVALID_SQL with DuckDB's message, OVERLOADED or TOO_LARGE when
+ * memory or spill space runs out, TIMEOUT at the deadline, or whatever an input or a function threw.
+ */
+public interface Engine {
+    /**
+     * The types of a statement.
+     *
+     * @param parameters {@code $1} first; one whose type nothing decides is TEXT
+     */
+    record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
+
+    /** Rows in memory or on disk, which statements can read any number of times until this is closed. */
+    interface Spool extends AutoCloseable {
+        Input input();
+
+        long rowCount();
+
+        @Override
+        void close();
+    }
+
+    /**
+     * Binds one statement and returns its result, which is computed as it is read. The inputs must stay valid until the
+     * result is closed; it does not close them.
+     */
+    BatchStream run(Statement statement, Deadline deadline);
+
+    /** Binds a statement without running it. Its inputs are not read, and its parameters may be left out. */
+    Description describe(Statement statement, Deadline deadline);
+
+    /** Reads a stream to its end and closes it. Small results stay in memory, and large ones spill to disk. */
+    Spool materialize(BatchStream stream);
+
+    /** Makes a function known to all later statements. */
+    void register(ScalarFunction function);
+}
