@@ -29,8 +29,8 @@ public interface Engine {
     }
 
     /**
-     * Binds one statement and returns its result, which is computed as it is read. The inputs must stay valid until the
-     * result is closed; it does not close them.
+     * Binds one statement and returns its result, which is computed as it is read. Lists and files among the inputs must stay
+     * valid until the result is closed. Streams that it has begun to read are closed with it.
      */
     BatchStream run(Statement statement, Deadline deadline);
 

@@ -1,0 +1,193 @@
+package io.tidewater.query.engine;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs of one running statement: for each name, the SELECT that stands for it, and the rows behind those. */
+final class Bindings {
+    private final Map<String, String> selects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final List<RowSource> sources = new ArrayList<>();
+    private final List<Long> rangeHandles = new ArrayList<>();
+    private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
+    private final ReadWriteLock access = new ReentrantReadWriteLock();
+    private boolean readsFiles;
+    private volatile boolean revoked;
+
+    Bindings(Map<String, Input> inputs) {
+        new TreeMap<>(inputs).forEach((name, input) -> selects.put(name, select(name, input)));
+    }
+
+    @Nullable
+    String selectFor(String name) {
+        return selects.get(name);
+    }
+
+    RowSource source(int slot) {
+        return sources.get(slot);
+    }
+
+    /** Equal for bindings that one prepared statement can serve, or null if it should be prepared afresh. */
+    @Nullable
+    Object shape() {
+        // Row counts decide the order of joins, so a plan serves only inputs of about the same size.
+        return readsFiles
+                ? null
+                : List.of(
+                        selects,
+                        sources.stream().map(RowSource::columns).toList(),
+                        sources.stream()
+                                .map(source -> Long.numberOfLeadingZeros(source.estimatedRows() >>> 12) / 3)
+                                .toList());
+    }
+
+    /** Runs code that reads the inputs' memory, unless that has been taken back. */
+    void whileValid(Runnable reading) {
+        access.readLock().lock();
+        try {
+            if (revoked) {
+                throw BatchQueue.cancelled();
+            }
+            reading.run();
+        } finally {
+            access.readLock().unlock();
+        }
+    }
+
+    /** After this, DuckDB reads no batch of the inputs, even if it has not yet noticed that it was interrupted. */
+    void revoke() {
+        revoked = true;
+        closeStreams();
+        access.writeLock().lock();
+        try {
+            rangeHandles.forEach(RangeFunction::release);
+        } finally {
+            access.writeLock().unlock();
+        }
+    }
+
+    private void closeStreams() {
+        for (BatchStream stream = streams.poll(); stream != null; stream = streams.poll()) {
+            stream.close();
+        }
+    }
+
+    private String select(String name, Input input) {
+        return switch (input) {
+            case Input.Batches(var columns, var batches) -> select(RowSource.of(columns, batches));
+            case Input.Reopened(var columns, var open) -> select(RowSource.streaming(columns, () -> own(open.get())));
+            case Input.Stream(var stream) -> {
+                AtomicBoolean opened = new AtomicBoolean();
+                yield select(RowSource.streaming(stream.columns(), () -> {
+                    if (opened.getAndSet(true)) {
+                        throw new TidewaterException(
+                                ErrorCode.INTERNAL, "Input %s is a stream, and was scanned twice".formatted(name));
+                    }
+                    return own(stream);
+                }));
+            }
+            case Input.TableRows rows -> select(rows);
+        };
+    }
+
+    private BatchStream own(BatchStream stream) {
+        streams.add(stream);
+        if (revoked) {
+            closeStreams();
+        }
+        return stream;
+    }
+
+    private String select(RowSource source) {
+        sources.add(source);
+        List<ResultColumn> columns = source.columns();
+        return "SELECT %s FROM %s(%d)"
+                .formatted(
+                        IntStream.range(0, columns.size())
+                                .mapToObj(index -> DuckTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
+                                        + identifier(columns.get(index).name()))
+                                .collect(joining(", ")),
+                        InputFunction.NAME,
+                        sources.size() - 1);
+    }
+
+    private String select(Input.TableRows rows) {
+        Input.Floor floor = rows.floor();
+        List<Column> columns = floor == null ? rows.columns() : with(rows.columns(), floor.time());
+        List<String> parts = new ArrayList<>();
+        rows.files().stream()
+                .filter(files -> !files.paths().isEmpty())
+                .forEach(files -> parts.add(select(columns, files)));
+        if (parts.isEmpty() || !rows.hot().isEmpty()) {
+            parts.add(select(RowSource.hot(columns, rows.hot())));
+        }
+        String union = String.join(" UNION ALL ", parts);
+        if (floor == null) {
+            return union;
+        }
+        String time = "#" + (fieldIndex(columns, floor.time()) + 1);
+        String make = floor.time().type().equals(ColumnType.TIMESTAMPTZ) ? "make_timestamptz" : "make_timestamp";
+        return "SELECT %s FROM (%s) WHERE %s IS NULL OR %s >= %s(CAST('%d' AS BIGINT))"
+                .formatted(names(rows.columns()), union, time, time, make, floor.micros());
+    }
+
+    private String select(List<Column> columns, Input.Files files) {
+        readsFiles = true;
+        List<Column> read = columns;
+        String where = "";
+        if (files.only() != null) {
+            rangeHandles.add(RangeFunction.hold(files.only()));
+            read = with(with(columns, Column.PARTITION), Column.POSITION);
+            where = " WHERE %s(%d, _partition, _position)".formatted(RangeFunction.NAME, rangeHandles.getLast());
+        }
+        return "SELECT %s FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s"
+                .formatted(
+                        names(columns),
+                        files.paths().stream()
+                                .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
+                                .collect(joining(", ")),
+                        read.stream()
+                                .map(column -> "%d: {name: %s, type: '%s', default_value: NULL}"
+                                        .formatted(column.fieldId(), literal(column.name()), column.type()))
+                                .collect(joining(", ")),
+                        where);
+    }
+
+    private static List<Column> with(List<Column> columns, Column needed) {
+        return fieldIndex(columns, needed) >= 0
+                ? columns
+                : Stream.concat(columns.stream(), Stream.of(needed)).toList();
+    }
+
+    private static int fieldIndex(List<Column> columns, Column wanted) {
+        return columns.stream().map(Column::fieldId).toList().indexOf(wanted.fieldId());
+    }
+
+    private static String names(List<Column> columns) {
+        return columns.stream().map(column -> identifier(column.name())).collect(joining(", "));
+    }
+
+    private static String identifier(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}
