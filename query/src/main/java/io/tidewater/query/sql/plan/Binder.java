@@ -1,0 +1,51 @@
+package io.tidewater.query.sql.plan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.sql.tree.Query;
+import io.tidewater.query.sql.tree.SqlPrinter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Asks DuckDB for a query's names and types, against empty stand-ins for its inputs. It serves one planning. */
+final class Binder {
+    private final Engine engine;
+    private final UnaryOperator<Query> fillParameters;
+    private final Deadline deadline;
+    private final Map<String, Input> stubs = new HashMap<>();
+
+    Binder(Engine engine, UnaryOperator<Query> fillParameters, Deadline deadline) {
+        this.engine = engine;
+        this.fillParameters = fillParameters;
+        this.deadline = deadline;
+    }
+
+    void declare(String input, List<ResultColumn> columns) {
+        stubs.put(input, new Input.Batches(columns, List.of()));
+    }
+
+    Engine.Description describe(Query query) {
+        return engine.describe(
+                new Statement(SqlPrinter.print(fillParameters.apply(query)), List.of(), stubs), deadline);
+    }
+
+    /** Empty if the query does not bind on its own, as when it names a column or a CTE of an enclosing one. */
+    Optional<List<ResultColumn>> columnsAlone(Query query) {
+        try {
+            return Optional.of(describe(query).columns());
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

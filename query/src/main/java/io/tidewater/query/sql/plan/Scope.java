@@ -1,0 +1,116 @@
+package io.tidewater.query.sql.plan;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.query.sql.tree.Expr;
+import io.tidewater.query.sql.tree.Exprs;
+import io.tidewater.query.sql.tree.Operator;
+import io.tidewater.query.sql.tree.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Says which table a column of one FROM clause surely belongs to. It is no binder: DuckDB has already bound the whole
+ * statement, and a name that is in any doubt here stays unresolved, which keeps its expression on the coordinator.
+ */
+final class Scope {
+    private final Map<String, Source> sources;
+    private final List<Relation.Table> members = new ArrayList<>();
+    private final List<Relation.Join> joins = new ArrayList<>();
+    private boolean hasStrangers;
+
+    /** A condition of the outermost join sees both its sides, even those of a SEMI or ANTI join. */
+    Scope(List<Relation> relations, Map<String, Source> sources) {
+        this.sources = sources;
+        relations.forEach(this::add);
+    }
+
+    private void add(Relation relation) {
+        if (relation instanceof Relation.Join join) {
+            joins.add(join);
+            add(join.left());
+            if (join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI) {
+                hasStrangers = true;
+            } else {
+                add(join.right());
+            }
+        } else if (relation instanceof Relation.Table table
+                && sources.containsKey(table.name())
+                && table.alias().columns().isEmpty()
+                && table.alias().sample().isEmpty()) {
+            members.add(table);
+        } else {
+            hasStrangers = true;
+        }
+    }
+
+    List<Relation.Table> members() {
+        return members;
+    }
+
+    /** Whether FROM holds nothing but tables and views whose columns go by their own names. */
+    boolean isComplete() {
+        return !hasStrangers;
+    }
+
+    /** The column as {@code alias.column}, spelled as they are declared. */
+    Optional<Expr.Name> resolve(Expr.Name name) {
+        List<String> path = name.path();
+        String column = path.getLast();
+        if (path.size() > 2 || (path.size() == 1 && isMerged(column) && !leftmostWins())) {
+            return Optional.empty();
+        }
+        for (Relation.Table member : members) {
+            String alias = member.alias().name();
+            if (path.size() == 1 || alias.equalsIgnoreCase(path.getFirst())) {
+                for (ResultColumn candidate : source(member).columns()) {
+                    if (candidate.name().equalsIgnoreCase(column)) {
+                        return Optional.of(Expr.Name.of(alias, candidate.name()));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The expression with every column resolved, if they all can be. */
+    Optional<Expr> resolveAll(Expr expr) {
+        return substitute(expr, name -> resolve(name).map(Expr.class::cast));
+    }
+
+    /** Replaces every name, or gives nothing. A lambda declares names of its own, so it always gives nothing. */
+    static Optional<Expr> substitute(Expr expr, Function<Expr.Name, Optional<Expr>> meaning) {
+        if (expr.contains(Scope::mayBeLambda)
+                || expr.nodes(Expr.Name.class)
+                        .anyMatch(name -> meaning.apply(name).isEmpty())) {
+            return Optional.empty();
+        }
+        return Optional.of(expr.rewrite(
+                node -> node instanceof Expr.Name name ? meaning.apply(name).orElseThrow() : node));
+    }
+
+    Source source(Relation.Table member) {
+        return Optional.ofNullable(sources.get(member.name())).orElseThrow();
+    }
+
+    private static boolean mayBeLambda(Expr expr) {
+        return Exprs.isOperation(expr, Operator.LAMBDA)
+                || (Exprs.isOperation(expr, Operator.ARROW) && !(expr.children().getLast() instanceof Expr.Literal));
+    }
+
+    private boolean isMerged(String column) {
+        return joins.stream()
+                .anyMatch(join -> join.match() == Relation.Join.Match.NATURAL
+                        || join.using().stream().anyMatch(column::equalsIgnoreCase));
+    }
+
+    /** A USING column is the left side's, unless an outer join keeps rows of the right. */
+    private boolean leftmostWins() {
+        return isComplete()
+                && joins.stream()
+                        .allMatch(join -> join.match() != Relation.Join.Match.ASOF
+                                && (join.type() == Relation.Join.Type.INNER || join.type() == Relation.Join.Type.LEFT));
+    }
+}
