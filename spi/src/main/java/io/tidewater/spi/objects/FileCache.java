@@ -30,4 +30,12 @@ public interface FileCache {
 
     /** Moves a file that has just been uploaded into the cache. */
     void adopt(String key, Path file);
+
+    /** The same cache, fetching at another priority. It starts at URGENT. */
+    default FileCache at(ObjectStore.Priority priority) {
+        return this;
+    }
+
+    /** Says that an object is unlikely to be read again, so its copy can go once no lease holds it. */
+    default void forget(String key, long sizeBytes) {}
 }
