@@ -114,6 +114,13 @@ public final class Connection implements AutoCloseable {
         }
     }
 
+    /** Closes the connection unless the other end soon shows that it lives. For callers with long timeouts. */
+    public void checkAlive() {
+        if (channel.isOpen()) {
+            channel.eventLoop().execute(this::probe);
+        }
+    }
+
     public boolean isOpen() {
         return channel.isOpen();
     }

@@ -1,0 +1,176 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.WaitRequest;
+import io.tidewater.core.wire.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+
+/** Makes the calls that any node can take: spreads them, avoids nodes that do not answer, and retries. */
+final class Nodes {
+    /** Lets the node's own timeout arrive first, since it names what was waited for. */
+    static final int GRACE_MILLIS = 500;
+
+    private static final long LIVENESS_CHECK_MILLIS = 1_000;
+    private static final long QUICK_ANSWER_MILLIS = 300;
+
+    /** When a call may be made again. */
+    enum Retry {
+        /** It changes nothing, or is safe to repeat. */
+        ALWAYS,
+        /** Like {@link #ALWAYS}, and a healthy node answers at once, so a slow one is not waited for. */
+        IMPATIENTLY,
+        /** Only if it is known to have had no effect. */
+        IF_REFUSED
+    }
+
+    /** An answer, and the node that gave it. */
+    record Answer<R>(R value, String address) {}
+
+    private final Links urgent;
+    private final Links bulk;
+    private final NodeHealth health;
+    private final Duration timeout;
+    private final CopyOnWriteArrayList<String> addresses;
+    private final AtomicInteger turn =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private final Set<Call<?, ?>> unanswered = ConcurrentHashMap.newKeySet();
+
+    Nodes(List<String> seeds, Links links, NodeHealth health, Duration timeout) {
+        this.addresses = new CopyOnWriteArrayList<>(seeds);
+        this.urgent = links;
+        this.bulk = links.separate();
+        this.health = health;
+        this.timeout = timeout;
+    }
+
+    Duration timeout() {
+        return timeout;
+    }
+
+    ScheduledExecutorService loop() {
+        return urgent.loop();
+    }
+
+    void learn(List<String> others) {
+        addresses.addAllAbsent(others);
+    }
+
+    /** Calls with the client's timeout. */
+    <Q, R> CompletableFuture<R> call(Method<Q, R> method, IntFunction<Q> request, Retry retry) {
+        return call(method, request, retry, timeout).thenApply(Answer::value);
+    }
+
+    /** {@code request} is given the milliseconds that remain. */
+    <Q, R> CompletableFuture<Answer<R>> call(Method<Q, R> method, IntFunction<Q> request, Retry retry, Duration limit) {
+        Call<Q, R> call = new Call<>(method, request, retry, Deadline.afterMillis(limit.toMillis()));
+        unanswered.add(call);
+        call.answer.whenComplete((_, _) -> unanswered.remove(call));
+        call.attempt();
+        return call.answer;
+    }
+
+    /** One attempt on one node. It ends early if the node stops showing signs of life. */
+    <Q, R> CompletableFuture<R> callOnce(String address, Method<Q, R> method, Q request, long timeoutMillis) {
+        Links links = method.lane() == Method.Lane.BULK ? bulk : urgent;
+        try {
+            Future<?> watch = loop().scheduleAtFixedRate(
+                            () -> links.checkAlive(address),
+                            LIVENESS_CHECK_MILLIS,
+                            LIVENESS_CHECK_MILLIS,
+                            MILLISECONDS);
+            return links.call(address, method, request, timeoutMillis).whenComplete((_, _) -> watch.cancel(false));
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(closed());
+        }
+    }
+
+    CompletableFuture<Void> whenReached(String stage, List<Token> tokens, Duration limit) {
+        return call(ClientProtocol.WAIT, millis -> new WaitRequest(tokens, stage, millis), Retry.ALWAYS, limit)
+                .thenAccept(_ -> {});
+    }
+
+    /** Fails the calls that were waiting for a retry when the event loop stopped. */
+    void abandonCalls() {
+        unanswered.forEach(call -> call.answer.completeExceptionally(closed()));
+    }
+
+    private static TidewaterException closed() {
+        return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
+    }
+
+    private String choose() {
+        int count = addresses.size();
+        for (int tried = 0; tried < count; tried++) {
+            String address = addresses.get(Math.floorMod(turn.getAndIncrement(), count));
+            if (!health.isSuspect(address)) {
+                return address;
+            }
+        }
+        return addresses.get(ThreadLocalRandom.current().nextInt(count));
+    }
+
+    /** Its attempts follow one another, so one thread at a time uses it. */
+    private final class Call<Q, R> {
+        final CompletableFuture<Answer<R>> answer = new CompletableFuture<>();
+        private final Method<Q, R> method;
+        private final IntFunction<Q> request;
+        private final Retry retry;
+        private final Deadline deadline;
+        private int failures;
+
+        Call(Method<Q, R> method, IntFunction<Q> request, Retry retry, Deadline deadline) {
+            this.method = method;
+            this.request = request;
+            this.retry = retry;
+            this.deadline = deadline;
+        }
+
+        void attempt() {
+            String address = choose();
+            int millis = Math.max(1, deadline.remainingMillis());
+            long patienceMillis = retry == Retry.IMPATIENTLY
+                    ? Math.min(millis, QUICK_ANSWER_MILLIS * (failures + 1))
+                    : (long) millis + GRACE_MILLIS;
+            callOnce(address, method, request.apply(millis), patienceMillis).whenComplete((value, failure) -> {
+                if (failure == null) {
+                    answer.complete(new Answer<>(value, address));
+                } else {
+                    retryOrFail(TidewaterException.from(failure));
+                }
+            });
+        }
+
+        private void retryOrFail(TidewaterException failure) {
+            Problem problem = failure.problem();
+            boolean safe = retry != Retry.IF_REFUSED
+                    || problem.outcome() == Outcome.NOT_WRITTEN
+                    || (problem.outcome() == null && problem.code() == ErrorCode.OVERLOADED);
+            long delayNanos = Backoff.delayNanos(problem, failures++, ThreadLocalRandom.current());
+            if (safe && problem.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
+                loop().schedule(this::attempt, delayNanos, NANOSECONDS);
+            } else {
+                answer.completeExceptionally(failure);
+            }
+        }
+    }
+}

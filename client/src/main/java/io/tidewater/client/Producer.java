@@ -1,0 +1,151 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.WriteAck;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows to one partition of a table, in order and exactly once, through failovers and refusals. Any thread may
+ * call. {@link #add} and {@link #send} block while the client's buffer is full.
+ *
+ * <p>Futures complete on a network thread, so what follows them must not block. If a batch fails, so do all after it,
+ * and the producer takes no more; each failure's outcome says whether its rows are written.
+ */
+public final class Producer implements AutoCloseable {
+    private final Table table;
+    private final ProducerOptions options;
+    private final Session session;
+    private final Sender sender;
+
+    // Guarded by this.
+    private @Nullable OpenBatch open;
+    private long nextSequence;
+    private @Nullable CompletableFuture<WriteAck> lastSafe;
+    private boolean closed;
+
+    Producer(Table table, ProducerOptions options, long nextSequence, Session session, Sender sender) {
+        this.table = table;
+        this.options = options;
+        this.nextSequence = nextSequence;
+        this.session = session;
+        this.sender = sender;
+    }
+
+    public String id() {
+        return options.id();
+    }
+
+    public int partition() {
+        return sender.partition();
+    }
+
+    /** The sequence of the next batch. Just after opening, it is the number of batches ever written under this ID. */
+    public synchronized long nextSequence() {
+        return nextSequence;
+    }
+
+    /**
+     * Adds a row with one value for each column. A bad row is refused here, and harms no other.
+     *
+     * @return the acknowledgment of the batch that the row goes into
+     */
+    public CompletableFuture<WriteAck> add(@Nullable Object... values) {
+        session.memory().awaitRoom(options.deliveryTimeout());
+        synchronized (this) {
+            requireRunning();
+            if (open == null) {
+                open = new OpenBatch(table.schema());
+            }
+            open.add(values);
+            CompletableFuture<WriteAck> acknowledged = open.acknowledged();
+            if (open.sizeBytes() >= options.batchBytes()) {
+                sendOpenBatch();
+            } else if (open.rowCount() == 1) {
+                long sequence = nextSequence;
+                sender.loop()
+                        .schedule(() -> endLinger(sequence), options.linger().toNanos(), NANOSECONDS);
+            }
+            return acknowledged;
+        }
+    }
+
+    /** Sends a batch as it is, under one sequence, after any rows added before. Its bytes must not change. */
+    public CompletableFuture<WriteAck> send(ColumnBatch batch) {
+        BatchCheck.verify(batch, table.schema());
+        session.memory().awaitRoom(options.deliveryTimeout());
+        synchronized (this) {
+            requireRunning();
+            sendOpenBatch();
+            CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
+            submit(batch, acknowledged);
+            return acknowledged;
+        }
+    }
+
+    /**
+     * Sends what is lingering, and completes when all rows so far are replicated, or durable if that is the level.
+     *
+     * @return a token that covers them all and, unlike an accepted one, cannot be lost with a leader
+     */
+    public synchronized CompletableFuture<Token> flush() {
+        sendOpenBatch();
+        return lastSafe == null
+                ? CompletableFuture.completedFuture(Token.of(List.of()))
+                : lastSafe.thenApply(WriteAck::token);
+    }
+
+    /** Waits as {@link #flush} does, and throws if any batch has failed. */
+    @Override
+    public void close() {
+        CompletableFuture<Token> flushed;
+        synchronized (this) {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            flushed = flush();
+        }
+        Blocking.await(flushed.whenComplete((_, _) -> {
+            sender.close();
+            session.producers().remove(this);
+        }));
+    }
+
+    private synchronized void endLinger(long sequence) {
+        if (sequence == nextSequence) {
+            sendOpenBatch();
+        }
+    }
+
+    private void sendOpenBatch() {
+        if (open != null && open.rowCount() > 0) {
+            CompletableFuture<WriteAck> acknowledged = open.acknowledged();
+            submit(open.take(), acknowledged);
+        }
+    }
+
+    private void submit(ColumnBatch batch, CompletableFuture<WriteAck> acknowledged) {
+        lastSafe = new CompletableFuture<>();
+        sender.submit(new HeldBatch(nextSequence++, batch, acknowledged, lastSafe));
+    }
+
+    private void requireRunning() {
+        if (closed) {
+            throw new IllegalStateException("Producer %s is closed".formatted(id()));
+        }
+        Problem cause = sender.stoppedBy();
+        if (cause != null) {
+            throw cause.withCode(cause.code(), "Producer %s has stopped: %s".formatted(id(), cause.message()))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.tidewater.client;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.QueryRequest;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.Temporal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One SQL statement and how to run it. It never changes: each method returns a copy. */
+public final class Query {
+    /** Errs toward "may change something", which only costs a retry. */
+    private static final Pattern CHANGES =
+            Pattern.compile("\\b(insert|create|alter|drop|delete|update)\\b", Pattern.CASE_INSENSITIVE);
+
+    private final String sql;
+    private final List<@Nullable Object> params;
+    private List<Token> after = List.of();
+    private List<Token> at = List.of();
+    private boolean staleOk;
+    private Level level = Level.REPLICATED;
+    private @Nullable Duration timeout;
+
+    private Query(String sql, List<@Nullable Object> params) {
+        this.sql = sql;
+        this.params = params;
+    }
+
+    /** The parameters are {@code $1}, {@code $2} and so on. Dates, times and UUIDs travel as their ISO text. */
+    public static Query of(String sql, @Nullable Object... params) {
+        @Nullable Object[] plain = new Object[params.length];
+        for (int index = 0; index < params.length; index++) {
+            plain[index] = toWire(params[index]);
+        }
+        return new Query(sql, Arrays.asList(plain));
+    }
+
+    /** The result includes at least the rows of these tokens. */
+    public Query after(Token... tokens) {
+        Query copy = copy();
+        copy.after = Stream.concat(after.stream(), Stream.of(tokens)).toList();
+        return copy;
+    }
+
+    /** The result is read at exactly these cuts, which must cover every table read. */
+    public Query at(Token... tokens) {
+        Query copy = copy();
+        copy.at = Stream.concat(at.stream(), Stream.of(tokens)).toList();
+        return copy;
+    }
+
+    /** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
+    public Query staleOk() {
+        Query copy = copy();
+        copy.staleOk = true;
+        return copy;
+    }
+
+    /** The level at which an INSERT is acknowledged. */
+    public Query level(Level value) {
+        Query copy = copy();
+        copy.level = value;
+        return copy;
+    }
+
+    /** Replaces the client's timeout. */
+    public Query timeout(Duration value) {
+        Query copy = copy();
+        copy.timeout = value;
+        return copy;
+    }
+
+    Duration timeoutOr(Duration otherwise) {
+        return timeout == null ? otherwise : timeout;
+    }
+
+    boolean onlyReads() {
+        return !CHANGES.matcher(sql).find();
+    }
+
+    QueryRequest toRequest(int timeoutMillis) {
+        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis);
+    }
+
+    @Override
+    public String toString() {
+        return params.isEmpty() ? sql : sql + " with " + params;
+    }
+
+    private Query copy() {
+        Query copy = new Query(sql, params);
+        copy.after = after;
+        copy.at = at;
+        copy.staleOk = staleOk;
+        copy.level = level;
+        copy.timeout = timeout;
+        return copy;
+    }
+
+    private static @Nullable Object toWire(@Nullable Object value) {
+        return switch (value) {
+            case null -> null;
+            case Boolean _, Number _, String _, byte[] _ -> value;
+            case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+            case OffsetDateTime time -> time.toInstant().toString();
+            case Temporal _, UUID _ -> value.toString();
+            default ->
+                throw new IllegalArgumentException(
+                        "A %s cannot be a parameter".formatted(value.getClass().getName()));
+        };
+    }
+}

@@ -1,0 +1,81 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.TableRoute;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Knows the leaders of one table for all its producers, and asks for them once however many are in doubt. */
+final class Router {
+    private static final long REFRESH_GAP_MILLIS = 40;
+
+    /** Hears that its partition's leader has changed. It must not block. */
+    interface Follower {
+        int partition();
+
+        void leaderChanged();
+    }
+
+    private final Nodes nodes;
+    private final NodeHealth health;
+    private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean refreshing = new AtomicBoolean();
+    private volatile TableRoute route;
+
+    Router(TableRoute route, Nodes nodes, NodeHealth health) {
+        this.route = route;
+        this.nodes = nodes;
+        this.health = health;
+    }
+
+    @Nullable
+    String leader(int partition) {
+        return leader(route, partition);
+    }
+
+    void follow(Follower follower) {
+        followers.add(follower);
+    }
+
+    void unfollow(Follower follower) {
+        followers.remove(follower);
+    }
+
+    /** A leader has gone quiet, so some other node is asked whether it has been replaced. */
+    void refreshAvoiding(String silentLeader) {
+        health.silent(silentLeader);
+        refresh();
+    }
+
+    void refresh() {
+        if (!refreshing.compareAndSet(false, true)) {
+            return;
+        }
+        TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId());
+        nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY)
+                .thenAccept(this::update)
+                .whenComplete(
+                        (_, _) -> nodes.loop().schedule(() -> refreshing.set(false), REFRESH_GAP_MILLIS, MILLISECONDS));
+    }
+
+    synchronized void update(TableRoute latest) {
+        TableRoute earlier = route;
+        route = latest;
+        nodes.learn(latest.addresses());
+        for (Follower follower : followers) {
+            if (!Objects.equals(leader(earlier, follower.partition()), leader(latest, follower.partition()))) {
+                follower.leaderChanged();
+            }
+        }
+    }
+
+    private static @Nullable String leader(TableRoute route, int partition) {
+        int index = route.leaders()[partition];
+        return index < 0 ? null : route.addresses().get(index);
+    }
+}

@@ -1,0 +1,372 @@
+package io.tidewater.client;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The write protocol of one producer. It does no I/O and reads no clock: events and time come in, and {@link Step}s go
+ * out. One thread owns it.
+ *
+ * <p>Batches leave in <em>rounds</em>. A failure is acted on only when its batch has become the oldest, since later
+ * batches fail merely for following it. A new round then sends everything again from the oldest, under the same
+ * sequences. Of an earlier round's answers only "replicated" still counts, because it stays true.
+ *
+ * <p>A batch that cannot be delivered stops the producer for good, so what is written is always a prefix of what was
+ * sent.
+ */
+final class SendWindow {
+    /** A partition remembers this many batches of a producer, so every retry can be compared with its original. */
+    static final int MAX_IN_FLIGHT = 32;
+
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
+    /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
+    private static final int MAX_GAPS = 20;
+
+    private enum State {
+        UNSENT,
+        SENT,
+        ACCEPTED,
+        REPLICATED,
+        FAILED
+    }
+
+    private static final class Slot {
+        final HeldBatch batch;
+        final long deadlineNanos;
+        State state = State.UNSENT;
+        /** Attempts that may have written it: all but those known to have been refused. */
+        int doubts;
+
+        @Nullable
+        WriteAck ack;
+
+        @Nullable
+        Problem problem;
+
+        Slot(HeldBatch batch, long deadlineNanos) {
+            this.batch = batch;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final Level firstLevel;
+    private final int generation;
+    private final long deliveryNanos;
+    private final RandomGenerator random;
+    private final Deque<Slot> queued = new ArrayDeque<>(0);
+    /** Consecutive sequences that have been sent at least once, oldest first. */
+    private final List<Slot> window = new ArrayList<>();
+
+    private final Deque<Step> steps = new ArrayDeque<>(4);
+
+    private int round;
+    /** One after a failure, so that a single batch tries the way; each success then adds one. */
+    private int allowance = MAX_IN_FLIGHT;
+
+    private int failures;
+    private int gaps;
+    private boolean paused;
+    private long resumeNanos;
+    private long suspectNanos;
+    private boolean confirming;
+    private @Nullable Problem settlingAfter;
+    private @Nullable Problem stoppedBy;
+
+    SendWindow(Level level, int generation, long deliveryNanos, RandomGenerator random) {
+        this.firstLevel = level == Level.ACCEPTED ? Level.ACCEPTED : Level.REPLICATED;
+        this.generation = generation;
+        this.deliveryNanos = deliveryNanos;
+        this.random = random;
+    }
+
+    /** Takes the batch with the next sequence. */
+    void add(HeldBatch batch, long nowNanos) {
+        if (stoppedBy != null) {
+            steps.add(new Step.Failed(batch, stoppedBy.withOutcome(Outcome.NOT_WRITTEN)));
+            return;
+        }
+        if (window.isEmpty() && queued.isEmpty()) {
+            suspectNanos = nowNanos + SILENCE_NANOS;
+        }
+        queued.add(new Slot(batch, nowNanos + deliveryNanos));
+    }
+
+    /** The next thing to do. After each event, and at {@link #wakeNanos}, call it until it gives null. */
+    @Nullable
+    Step next(long nowNanos) {
+        if (steps.isEmpty() && settlingAfter == null) {
+            decide(nowNanos);
+        }
+        return steps.poll();
+    }
+
+    /** When time alone may bring a step. */
+    OptionalLong wakeNanos() {
+        if (window.isEmpty() || settlingAfter != null) {
+            return OptionalLong.empty();
+        }
+        long wake = paused ? resumeNanos : suspectNanos;
+        long deadline = window.getFirst().deadlineNanos;
+        return OptionalLong.of(deadline - wake < 0 ? deadline : wake);
+    }
+
+    void onAck(Step.Write write, WriteAck ack, long nowNanos) {
+        Slot slot = find(write.batch().sequence());
+        if (slot == null) {
+            return;
+        }
+        if (ack.level().reaches(Level.REPLICATED)) {
+            slot.state = State.REPLICATED;
+        } else if (write.round() == round && slot.state == State.SENT) {
+            slot.state = State.ACCEPTED;
+            steps.add(new Step.Accepted(slot.batch, ack));
+        } else {
+            return;
+        }
+        slot.ack = ack;
+        suspectNanos = nowNanos + SILENCE_NANOS;
+    }
+
+    void onFailure(Step.Write write, Problem problem, long nowNanos) {
+        Slot slot = find(write.batch().sequence());
+        if (slot == null) {
+            return;
+        }
+        if (problem.outcome() == Outcome.NOT_WRITTEN || problem.code() == ErrorCode.ALREADY_WRITTEN) {
+            slot.doubts--;
+        }
+        if (problem.code() == ErrorCode.ALREADY_WRITTEN && isOurs(slot, problem.nextSequence())) {
+            onAck(write, coveredBy(requireNonNull(problem.token()), slot), nowNanos);
+        } else if (write.round() == round && slot.state == State.SENT) {
+            slot.state = State.FAILED;
+            slot.problem = problem;
+        }
+    }
+
+    void onConfirmed(Step.Confirm confirm, long nowNanos) {
+        if (confirm.round() != round) {
+            return;
+        }
+        confirming = false;
+        suspectNanos = nowNanos + SILENCE_NANOS;
+        for (Slot slot : window) {
+            if (slot.batch.sequence() <= confirm.sequence() && slot.state == State.ACCEPTED) {
+                slot.state = State.REPLICATED;
+                slot.ack = requireNonNull(slot.ack).withLevel(Level.REPLICATED);
+            }
+        }
+    }
+
+    /** Whether the position was lost or its leader has gone, sending the batches again settles it. */
+    void onFailure(Step.Confirm confirm, Problem problem, long nowNanos) {
+        if (confirm.round() == round) {
+            retry(problem, nowNanos);
+        }
+    }
+
+    void onLeaderChanged(long nowNanos) {
+        if (!window.isEmpty()) {
+            startRound(nowNanos);
+        }
+    }
+
+    void onStatus(WriteStatus status, long nowNanos) {
+        Problem cause = requireNonNull(settlingAfter);
+        settlingAfter = null;
+        Slot oldest = window.getFirst();
+        if (!status.written()) {
+            window.forEach(slot -> slot.doubts = 0);
+            stop(cause);
+        } else if (status.generation() == generation && isOurs(oldest, status.nextSequence())) {
+            if (oldest.state != State.REPLICATED) {
+                oldest.state = State.REPLICATED;
+                oldest.ack = coveredBy(requireNonNull(status.token()), oldest);
+            }
+            startRound(nowNanos);
+        } else {
+            stop(Problem.of(ErrorCode.FENCED, "Another writer has taken over the producer ID")
+                    .withGeneration(status.generation()));
+        }
+    }
+
+    void onStatusFailed() {
+        Problem cause = requireNonNull(settlingAfter);
+        settlingAfter = null;
+        stop(cause);
+    }
+
+    private void decide(long nowNanos) {
+        releaseReplicated();
+        if (paused && nowNanos - resumeNanos >= 0) {
+            paused = false;
+            suspectNanos = nowNanos + SILENCE_NANOS;
+        }
+        if (!window.isEmpty() && !attendTo(window.getFirst(), nowNanos)) {
+            return;
+        }
+        if (!paused) {
+            confirm();
+            send();
+        }
+    }
+
+    private void releaseReplicated() {
+        while (!window.isEmpty() && window.getFirst().state == State.REPLICATED) {
+            Slot done = window.removeFirst();
+            steps.add(new Step.Replicated(done.batch, requireNonNull(done.ack)));
+            allowance = Math.min(MAX_IN_FLIGHT, allowance + 1);
+            failures = 0;
+            gaps = 0;
+        }
+    }
+
+    /** Deals with whatever keeps the oldest batch from being replicated. False if the producer is giving up. */
+    private boolean attendTo(Slot oldest, long nowNanos) {
+        if (oldest.state == State.FAILED) {
+            Problem problem = requireNonNull(oldest.problem);
+            if (!problem.code().isTransient() && !(problem.code() == ErrorCode.SEQUENCE_GAP && ++gaps <= MAX_GAPS)) {
+                giveUp(problem);
+                return false;
+            }
+            retry(problem, nowNanos);
+        }
+        if (nowNanos - oldest.deadlineNanos >= 0) {
+            giveUp(Problem.of(
+                    ErrorCode.TIMEOUT,
+                    "Batch %d was not replicated within the delivery timeout: %s"
+                            .formatted(
+                                    oldest.batch.sequence(),
+                                    oldest.problem == null ? "its leader did not answer" : oldest.problem.message())));
+            return false;
+        }
+        if (!paused && nowNanos - suspectNanos >= 0) {
+            suspectNanos = nowNanos + SILENCE_NANOS / 2;
+            steps.add(new Step.FindLeader(true));
+        }
+        return true;
+    }
+
+    /** One wait covers the accepted batches at the front, as long as they are of one epoch. */
+    private void confirm() {
+        if (confirming || window.isEmpty() || window.getFirst().state != State.ACCEPTED) {
+            return;
+        }
+        Slot last = window.getFirst();
+        for (Slot slot : window) {
+            if (slot.state != State.ACCEPTED || epoch(slot) != epoch(last)) {
+                break;
+            }
+            last = slot;
+        }
+        confirming = true;
+        steps.add(new Step.Confirm(last.batch.sequence(), requireNonNull(last.ack), round));
+    }
+
+    private void send() {
+        for (int index = 0; index < allowance; index++) {
+            boolean first = index == window.size();
+            if (first && queued.isEmpty()) {
+                return;
+            }
+            if (first) {
+                window.add(queued.remove());
+            }
+            Slot slot = window.get(index);
+            if (slot.state == State.FAILED) {
+                return;
+            }
+            if (slot.state == State.UNSENT) {
+                slot.state = State.SENT;
+                slot.doubts++;
+                steps.add(new Step.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
+            }
+        }
+    }
+
+    private void retry(Problem problem, long nowNanos) {
+        startRound(nowNanos);
+        paused = true;
+        resumeNanos = nowNanos + Backoff.delayNanos(problem, failures++, random);
+        if (problem.code() != ErrorCode.OVERLOADED) {
+            steps.add(new Step.FindLeader(false));
+        }
+    }
+
+    private void startRound(long nowNanos) {
+        round++;
+        allowance = 1;
+        paused = false;
+        confirming = false;
+        suspectNanos = nowNanos + SILENCE_NANOS;
+        for (Slot slot : window) {
+            if (slot.state != State.REPLICATED) {
+                slot.state = State.UNSENT;
+            }
+        }
+    }
+
+    private void giveUp(Problem problem) {
+        round++;
+        // Once another writer has the ID, "written" could be about its rows.
+        boolean takenOver = problem.code() == ErrorCode.FENCED
+                || problem.code() == ErrorCode.SEQUENCE_REUSED
+                || problem.code() == ErrorCode.ALREADY_WRITTEN;
+        if (takenOver || window.stream().allMatch(slot -> slot.doubts == 0)) {
+            stop(problem);
+        } else {
+            settlingAfter = problem;
+            steps.add(new Step.Settle(window.getFirst().batch.sequence()));
+        }
+    }
+
+    /** Even a batch that is known to be replicated fails if an earlier one does, since a success vouches for those. */
+    private void stop(Problem problem) {
+        releaseReplicated();
+        stoppedBy = problem;
+        window.addAll(queued);
+        queued.clear();
+        for (Slot slot : window) {
+            Outcome outcome = slot.doubts > 0 ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN;
+            steps.add(new Step.Failed(slot.batch, problem.withOutcome(outcome)));
+        }
+        window.clear();
+    }
+
+    /** Whether what is written under the slot's sequence is its batch, judging without a checksum. */
+    private boolean isOurs(Slot slot, @Nullable Long nextSequence) {
+        return slot.doubts > 0
+                && nextSequence != null
+                && nextSequence <= window.getLast().batch.sequence() + 1;
+    }
+
+    private @Nullable Slot find(long sequence) {
+        long index = window.isEmpty() ? -1 : sequence - window.getFirst().batch.sequence();
+        return index < 0 ? null : window.get((int) index);
+    }
+
+    private static WriteAck coveredBy(Token token, Slot slot) {
+        Token.Mark mark = token.marks().getFirst();
+        int rows = slot.batch.rows().rowCount();
+        return new WriteAck(Level.REPLICATED, mark.tableId(), mark.partition(), mark.position(), rows, true);
+    }
+
+    private static int epoch(Slot slot) {
+        return Position.epoch(requireNonNull(slot.ack).position());
+    }
+}

@@ -1,0 +1,252 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.WaitRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.wire.Method;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries out the steps of one producer's {@link SendWindow}. All its work runs on the event loop of its connections,
+ * so writes leave in order and their answers need no hand-over.
+ */
+final class Sender implements Router.Follower {
+    /** Long, since a replaced leader is found by asking, and repeating a write only adds to a slow leader's load. */
+    private static final int ATTEMPT_MILLIS = 10_000;
+
+    private final Table table;
+    private final ProducerOptions options;
+    private final int partition;
+    private final int generation;
+    private final Session session;
+    private final Router router;
+    private final Links links;
+    private final ScheduledExecutorService loop;
+    private final SendWindow window;
+    private volatile @Nullable Problem stoppedBy;
+
+    // Owned by the event loop.
+    private @Nullable String leader;
+    private boolean advancing;
+    private @Nullable Future<?> alarm;
+    private long alarmNanos;
+
+    Sender(Table table, ProducerOptions options, int generation, Session session, Router router) {
+        this.table = table;
+        this.options = options;
+        this.partition = table.partitionOf(options.id());
+        this.generation = generation;
+        this.session = session;
+        this.router = router;
+        this.links = options.ownConnection() ? session.nextLinks().separate() : session.nextLinks();
+        this.loop = links.loop();
+        this.window = new SendWindow(
+                options.level(), generation, options.deliveryTimeout().toNanos(), new SplittableRandom());
+    }
+
+    void start() {
+        router.follow(this);
+        leaderChanged();
+    }
+
+    ScheduledExecutorService loop() {
+        return loop;
+    }
+
+    @Nullable
+    Problem stoppedBy() {
+        return stoppedBy;
+    }
+
+    /** Any thread may call, one at a time and in the order of the sequences. */
+    void submit(HeldBatch batch) {
+        session.memory().take(batch.sizeBytes());
+        loop.execute(() -> {
+            window.add(batch, System.nanoTime());
+            advance();
+        });
+    }
+
+    void close() {
+        router.unfollow(this);
+        if (options.ownConnection()) {
+            loop.execute(links::disconnect);
+        }
+    }
+
+    @Override
+    public int partition() {
+        return partition;
+    }
+
+    @Override
+    public void leaderChanged() {
+        loop.execute(() -> {
+            String latest = router.leader(partition);
+            if (Objects.equals(latest, leader)) {
+                return;
+            }
+            leader = latest;
+            if (options.ownConnection()) {
+                links.disconnect();
+            }
+            if (latest != null) {
+                links.connect(latest);
+            }
+            window.onLeaderChanged(System.nanoTime());
+            advance();
+        });
+    }
+
+    private void advance() {
+        // A call that fails at once reports back from inside perform().
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        try {
+            for (Step step = window.next(System.nanoTime()); step != null; step = window.next(System.nanoTime())) {
+                perform(step);
+            }
+        } finally {
+            advancing = false;
+        }
+        window.wakeNanos().ifPresent(this::wakeBy);
+    }
+
+    /** An alarm that comes too early is harmless, so a busy producer does not set one for every batch. */
+    private void wakeBy(long wakeNanos) {
+        if (alarm != null) {
+            if (alarmNanos - wakeNanos <= 0) {
+                return;
+            }
+            alarm.cancel(false);
+        }
+        alarmNanos = wakeNanos;
+        alarm = loop.schedule(
+                () -> {
+                    alarm = null;
+                    advance();
+                },
+                wakeNanos - System.nanoTime(),
+                NANOSECONDS);
+    }
+
+    private void perform(Step step) {
+        switch (step) {
+            case Step.Write write -> write(write);
+            case Step.Confirm confirm -> confirm(confirm);
+            case Step.Settle(long sequence) -> settle(sequence);
+            case Step.FindLeader(boolean silent) -> {
+                if (silent && leader != null) {
+                    router.refreshAvoiding(leader);
+                } else {
+                    router.refresh();
+                }
+            }
+            case Step.Accepted(HeldBatch batch, WriteAck ack) ->
+                batch.acknowledged().complete(ack);
+            case Step.Replicated(HeldBatch batch, WriteAck ack) -> finish(batch, ack);
+            case Step.Failed(HeldBatch batch, Problem problem) -> {
+                stoppedBy = problem;
+                session.memory().release(batch.sizeBytes());
+                batch.fail(problem);
+            }
+        }
+    }
+
+    private void write(Step.Write write) {
+        WriteRequest request = new WriteRequest(
+                table.id(),
+                partition,
+                options.id(),
+                write.batch().sequence(),
+                generation,
+                write.level(),
+                ATTEMPT_MILLIS,
+                write.batch().rows());
+        callLeader(
+                ClientProtocol.WRITE,
+                request,
+                ack -> window.onAck(write, ack, System.nanoTime()),
+                problem -> window.onFailure(write, problem, System.nanoTime()));
+    }
+
+    private void confirm(Step.Confirm confirm) {
+        callLeader(
+                ClientProtocol.WAIT,
+                new WaitRequest(List.of(confirm.accepted().token()), Level.REPLICATED.label(), ATTEMPT_MILLIS),
+                _ -> window.onConfirmed(confirm, System.nanoTime()),
+                problem -> window.onFailure(confirm, problem, System.nanoTime()));
+    }
+
+    private <Q, R> void callLeader(Method<Q, R> method, Q request, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
+        if (leader == null) {
+            onFailure.accept(Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "Partition %d of %s has no leader".formatted(partition, table.name()))
+                    .withOutcome(Outcome.NOT_WRITTEN));
+            return;
+        }
+        links.call(leader, method, request, ATTEMPT_MILLIS + Nodes.GRACE_MILLIS).whenComplete((answer, failure) -> {
+            if (failure == null) {
+                onAnswer.accept(answer);
+            } else {
+                onFailure.accept(TidewaterException.from(failure).problem());
+            }
+            advance();
+        });
+    }
+
+    private void settle(long sequence) {
+        table.status(options.id(), sequence, generation)
+                .whenCompleteAsync(
+                        (status, failure) -> {
+                            if (failure == null) {
+                                window.onStatus(status, System.nanoTime());
+                            } else {
+                                window.onStatusFailed();
+                            }
+                            advance();
+                        },
+                        loop);
+    }
+
+    /** Durability is waited for apart from the write, so that a slow store does not hold up the window. */
+    private void finish(HeldBatch batch, WriteAck ack) {
+        if (ack.level().reaches(options.level())) {
+            session.memory().release(batch.sizeBytes());
+            batch.succeed(ack);
+            return;
+        }
+        CompletableFuture<Void> durable =
+                session.nodes().whenReached(Level.DURABLE.label(), List.of(ack.token()), options.deliveryTimeout());
+        durable.whenComplete((_, failure) -> {
+            session.memory().release(batch.sizeBytes());
+            if (failure == null) {
+                batch.succeed(ack.withLevel(Level.DURABLE));
+                return;
+            }
+            Problem problem = TidewaterException.from(failure).problem();
+            batch.fail(
+                    problem.code() == ErrorCode.POSITION_LOST
+                            ? problem.withOutcome(Outcome.NOT_WRITTEN)
+                            : problem.withWritten(Level.REPLICATED, ack.token()));
+        });
+    }
+}

@@ -1,0 +1,67 @@
+package io.tidewater.client;
+
+import io.tidewater.core.protocol.TableRoute;
+import io.tidewater.core.wire.Hello;
+import io.tidewater.core.wire.Network;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the tables and producers of one client share: threads, connections, routes and memory. */
+final class Session implements AutoCloseable {
+    private final List<Network> networks = new ArrayList<>();
+    private final List<Links> writers = new ArrayList<>();
+    private final AtomicInteger turn = new AtomicInteger();
+    private final NodeHealth health = new NodeHealth();
+    private final Map<Long, Router> routers = new ConcurrentHashMap<>();
+    private final Set<Producer> producers = ConcurrentHashMap.newKeySet();
+    private final Nodes nodes;
+    private final MemoryBudget memory;
+
+    Session(List<String> addresses, Hello hello, int writerThreads, long bufferBytes, Duration timeout) {
+        for (int thread = 0; thread < writerThreads; thread++) {
+            writers.add(new Links(newNetwork("tidewater-write"), hello, health));
+        }
+        // Queries have their own thread, so that decoding a large result delays no acknowledgment.
+        nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call"), hello, health), health, timeout);
+        memory = new MemoryBudget(bufferBytes);
+    }
+
+    Nodes nodes() {
+        return nodes;
+    }
+
+    MemoryBudget memory() {
+        return memory;
+    }
+
+    /** The producers that are open. */
+    Set<Producer> producers() {
+        return producers;
+    }
+
+    Links nextLinks() {
+        return writers.get(Math.floorMod(turn.getAndIncrement(), writers.size()));
+    }
+
+    Router routerFor(TableRoute route) {
+        Router router = routers.computeIfAbsent(route.tableId(), _ -> new Router(route, nodes, health));
+        router.update(route);
+        return router;
+    }
+
+    @Override
+    public void close() {
+        networks.forEach(Network::close);
+        nodes.abandonCalls();
+    }
+
+    private Network newNetwork(String name) {
+        networks.add(new Network(name, 1));
+        return networks.getLast();
+    }
+}

@@ -1,0 +1,140 @@
+package io.tidewater.client;
+
+import io.netty.channel.Channel;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.TableRoute;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.core.wire.Network;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** Three nodes on real sockets that serve one table of one partition from shared memory. */
+final class FakeCluster implements AutoCloseable {
+    static final String KEY = "open sesame";
+
+    final AtomicInteger connections = new AtomicInteger();
+    final CompletableFuture<Empty> durable = new CompletableFuture<>();
+    volatile boolean overloaded;
+    /** While this is set, accepted batches are not replicated and waits for them hang. */
+    volatile boolean replicationStalled;
+
+    volatile Function<QueryRequest, QueryPage> queries;
+    volatile Function<QueryPage.Next, QueryPage> pages;
+
+    private final Map<String, ModelPartition> producers = new ConcurrentHashMap<>();
+    private final List<Network> networks = new ArrayList<>();
+    private final List<String> addresses = new ArrayList<>();
+    private final Semaphore resume = new Semaphore(0);
+    private volatile int leader;
+
+    FakeCluster() {
+        for (int node = 0; node < 3; node++) {
+            Dispatcher<String> dispatcher = dispatcherFor(node);
+            networks.add(new Network("fake-node", 1));
+            Channel listener = networks.getLast()
+                    .listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), channel -> {
+                        connections.incrementAndGet();
+                        dispatcher.attach(channel);
+                    });
+            addresses.add("127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort());
+        }
+    }
+
+    /** The client is told only of the first leader, so it has to learn of the others. */
+    TidewaterClient.Builder client() {
+        return TidewaterClient.builder(addresses.subList(0, 1)).key(KEY);
+    }
+
+    ModelPartition of(String producer) {
+        return producers.computeIfAbsent(producer, _ -> new ModelPartition());
+    }
+
+    void kill(int node) {
+        networks.get(node).close();
+    }
+
+    /** Its sockets stay open, but it reads nothing. */
+    void pause(int node) {
+        networks.get(node).loops().execute(resume::acquireUninterruptibly);
+    }
+
+    synchronized void elect(int node) {
+        producers.values().forEach(ModelPartition::failOver);
+        replicationStalled = false;
+        leader = node;
+    }
+
+    @Override
+    public void close() {
+        resume.release(networks.size());
+        networks.forEach(Network::close);
+    }
+
+    private Dispatcher<String> dispatcherFor(int node) {
+        Dispatcher<String> dispatcher = new Dispatcher<>(hello -> {
+            if (!KEY.equals(hello.secret())) {
+                throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "The key is wrong");
+            }
+            return "client";
+        });
+        serve(
+                dispatcher,
+                ClientProtocol.ROUTE,
+                request -> new TableRoute(
+                        ModelPartition.TABLE_ID, request.name(), ModelPartition.SCHEMA, addresses, new int[] {leader}));
+        serve(dispatcher, ClientProtocol.WRITE, request -> write(node, request));
+        serve(
+                dispatcher,
+                ClientProtocol.STATUS,
+                request -> of(request.producer()).status(request.sequence(), request.generation()));
+        serve(dispatcher, ClientProtocol.QUERY, request -> queries.apply(request));
+        serve(dispatcher, ClientProtocol.NEXT_PAGE, request -> pages.apply(request));
+        dispatcher.serve(ClientProtocol.WAIT, (request, _) -> {
+            if (request.stage().equals("durable")) {
+                return durable;
+            }
+            if (replicationStalled) {
+                return new CompletableFuture<>();
+            }
+            long position = request.tokens().getFirst().marks().getFirst().position();
+            producers.values().forEach(partition -> partition.awaitReplicated(position));
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
+        return dispatcher;
+    }
+
+    private synchronized WriteAck write(int node, WriteRequest request) {
+        ModelPartition partition = of(request.producer());
+        if (node != leader) {
+            throw partition.refusal(ErrorCode.NOT_LEADER);
+        }
+        if (overloaded) {
+            throw partition
+                    .refusal(ErrorCode.OVERLOADED)
+                    .problem()
+                    .withRetryAfterMillis(20)
+                    .toException();
+        }
+        return partition.append(request.sequence(), request.generation(), request.level(), request.batch());
+    }
+
+    private static <Q, R> void serve(Dispatcher<String> dispatcher, Method<Q, R> method, Function<Q, R> answer) {
+        dispatcher.serve(method, (request, _) -> CompletableFuture.completedFuture(answer.apply(request)));
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.client;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** What a partition does for one producer ID, without the replicas: sequences, duplicates, fences and lost tails. */
+final class ModelPartition {
+    static final long TABLE_ID = 77;
+    static final Schema SCHEMA = new Schema(
+            1, List.of(new Column(3, "n", ColumnType.BIGINT, false), new Column(4, "day", ColumnType.DATE, true)), 4);
+
+    private record Entry(ColumnBatch batch, long position) {}
+
+    private final List<Entry> log = new ArrayList<>();
+    private int replicated;
+    private int epoch = 1;
+    private long index;
+    private int generation;
+
+    static ColumnBatch batchOf(long value) {
+        return new BatchBuilder(SCHEMA.columns()).addRow(value, null).buildForWrite();
+    }
+
+    synchronized WriteAck append(long sequence, int ofGeneration, Level level, ColumnBatch batch) {
+        boolean duplicate = sequence < log.size();
+        if (ofGeneration < generation) {
+            throw refusal(ErrorCode.FENCED);
+        } else if (sequence > log.size()) {
+            throw refusal(ErrorCode.SEQUENCE_GAP);
+        } else if (sequence < log.size() - SendWindow.MAX_IN_FLIGHT) {
+            throw refusal(ErrorCode.ALREADY_WRITTEN);
+        } else if (duplicate && log.get((int) sequence).batch().checksum() != batch.checksum()) {
+            throw refusal(ErrorCode.SEQUENCE_REUSED);
+        } else if (!duplicate) {
+            index += batch.rowCount();
+            log.add(new Entry(batch, Position.of(epoch, index)));
+        }
+        if (level != Level.ACCEPTED) {
+            replicated = Math.max(replicated, (int) sequence + 1);
+        }
+        return new WriteAck(level, TABLE_ID, 0, positionOf(sequence), batch.rowCount(), duplicate);
+    }
+
+    synchronized void awaitReplicated(long position) {
+        int found = log.stream().map(Entry::position).toList().indexOf(position);
+        if (found < 0) {
+            throw new TidewaterException(ErrorCode.POSITION_LOST, "The position was lost");
+        }
+        replicated = Math.max(replicated, found + 1);
+    }
+
+    synchronized WriteStatus status(long sequence, int upToGeneration) {
+        replicated = log.size();
+        if (sequence < log.size()) {
+            Token token = Token.of(TABLE_ID, 0, positionOf(sequence));
+            return new WriteStatus(true, Level.REPLICATED, token, log.size(), generation);
+        }
+        generation = Math.max(generation, upToGeneration + 1);
+        return new WriteStatus(false, null, null, log.size(), generation);
+    }
+
+    /** Starts a new epoch without the batches that were only accepted. */
+    synchronized void failOver() {
+        log.subList(replicated, log.size()).clear();
+        epoch++;
+        index = 0;
+    }
+
+    synchronized long positionOf(long sequence) {
+        return log.get((int) sequence).position();
+    }
+
+    synchronized int batchCount() {
+        return log.size();
+    }
+
+    synchronized List<Long> values() {
+        return log.stream()
+                .flatMap(entry -> IntStream.range(0, entry.batch().rowCount())
+                        .mapToObj(row -> entry.batch().column(0).longAt(row)))
+                .toList();
+    }
+
+    synchronized TidewaterException refusal(ErrorCode code) {
+        Problem problem = Problem.of(code, "The model says " + code)
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withNextSequence(log.size());
+        return (log.isEmpty()
+                        ? problem
+                        : problem.withToken(Token.of(TABLE_ID, 0, log.getLast().position())))
+                .toException();
+    }
+}

@@ -1,0 +1,195 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ModelPartition.batchOf;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.wire.Empty;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ProducerTest {
+    private static final ProducerOptions OPTIONS = ProducerOptions.named("p");
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @Test
+    void rowsAreBatchedBySizeAndTheRestLeaveAfterTheLinger() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.batchBytes(1_000));
+            List<CompletableFuture<WriteAck>> acks = LongStream.range(0, 1_001)
+                    .mapToObj(value -> producer.add(value, null))
+                    .toList();
+
+            assertThat(acks.getLast().join().position()).isEqualTo(Position.of(1, 1_001));
+            assertThat(acks).allMatch(ack -> ack.join().rows() * 8 <= 1_000);
+            assertThat(cluster.of("p").values()).isEqualTo(upTo(1_001));
+        }
+    }
+
+    @Test
+    void aBadRowIsRefusedAloneAndClosingSendsTheOthers() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.linger(Duration.ofHours(1)));
+            producer.add(0, null);
+            assertThatThrownBy(() -> producer.add("seven", null)).hasMessageContaining("column n");
+            assertThatThrownBy(() -> producer.add(null, null)).hasMessageContaining("a value is required");
+            assertThatThrownBy(() -> producer.add(7, LocalDate.of(10_000, 1, 1)))
+                    .hasMessageContaining("column day");
+            producer.add(1, LocalDate.of(2027, 1, 1));
+        }
+        assertThat(cluster.of("p").values()).isEqualTo(upTo(2));
+        assertThat(cluster.of("p").batchCount()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesGoOnWhenTheLeaderIsKilledAndTheNextIsPaused(boolean ownConnection) {
+        try (TidewaterClient client = cluster.client().build()) {
+            Table table = client.table("t");
+            List<Producer> producers = IntStream.range(0, 20)
+                    .mapToObj(index ->
+                            table.producer(ProducerOptions.named("p" + index).ownConnection(ownConnection)))
+                    .toList();
+            sendAll(producers, 0, 100);
+            cluster.kill(0);
+            sendAll(producers, 100, 200);
+            cluster.elect(1);
+            producers.forEach(producer -> producer.flush().join());
+            cluster.pause(1);
+            sendAll(producers, 200, 300);
+            cluster.elect(2);
+
+            for (Producer producer : producers) {
+                producer.flush().join();
+                assertThat(cluster.of(producer.id()).values()).isEqualTo(upTo(300));
+            }
+            assertThat(cluster.connections.get() >= 3 * producers.size()).isEqualTo(ownConnection);
+        }
+    }
+
+    @Test
+    void acceptedBatchesThatTheirLeaderLostAreSentAgain() {
+        cluster.replicationStalled = true;
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.level(Level.ACCEPTED));
+            for (long value = 0; value < 10; value++) {
+                assertThat(producer.send(batchOf(value)).join().level()).isEqualTo(Level.ACCEPTED);
+            }
+            cluster.kill(0);
+            cluster.elect(1);
+
+            assertThat(producer.flush().join().marks().getFirst().position()).isEqualTo(Position.of(2, 10));
+            assertThat(cluster.of("p").values()).isEqualTo(upTo(10));
+        }
+    }
+
+    @Test
+    void aDurableWriteWaitsForTheStoreWithoutHoldingUpLaterOnes() throws InterruptedException {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.level(Level.DURABLE));
+            CompletableFuture<WriteAck> first = producer.send(batchOf(0));
+            sendAll(List.of(producer), 1, 100);
+            while (cluster.of("p").batchCount() < 100) {
+                Thread.sleep(5);
+            }
+
+            assertThat(first).isNotDone();
+            cluster.durable.complete(Empty.VALUE);
+            assertThat(first.join().level()).isEqualTo(Level.DURABLE);
+        }
+    }
+
+    @Test
+    void aFullBufferHoldsTheCallerBackUntilTheClusterDrainsIt() throws InterruptedException {
+        cluster.overloaded = true;
+        try (TidewaterClient client = cluster.client().bufferBytes(10_000).build()) {
+            Producer producer = client.table("t").producer(OPTIONS);
+            AtomicInteger taken = new AtomicInteger();
+            Thread caller = Thread.ofPlatform().start(() -> {
+                for (; taken.get() < 1_000; taken.incrementAndGet()) {
+                    producer.send(batchOf(taken.get()));
+                }
+            });
+            while (caller.isAlive() && caller.getState() != Thread.State.TIMED_WAITING) {
+                Thread.sleep(5);
+            }
+
+            assertThat(taken.get()).isLessThan(50);
+            cluster.overloaded = false;
+            caller.join();
+        }
+        assertThat(cluster.of("p").values()).isEqualTo(upTo(1_000));
+    }
+
+    @Test
+    void aResumedProducerGoesOnWhereItsPredecessorStoppedAndFencesIt() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer earlier = client.table("t").producer("p");
+            sendAll(List.of(earlier), 0, 50);
+            earlier.flush().join();
+
+            Producer later = client.table("t").producer("p");
+            assertThat(later.nextSequence()).isEqualTo(50);
+            assertThat(problemOf(() -> earlier.send(batchOf(-1)).join()).code()).isEqualTo(ErrorCode.FENCED);
+            assertThat(problemOf(() -> earlier.add(-2, null)).outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+            assertThat(problemOf(earlier::close).code()).isEqualTo(ErrorCode.FENCED);
+            later.send(batchOf(50));
+        }
+        assertThat(cluster.of("p").values()).isEqualTo(upTo(51));
+    }
+
+    @Test
+    void aWriteThatGetsNoAnswerIsSettledByAStatusCall() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS.deliveryTimeout(Duration.ofMillis(500)));
+            cluster.pause(0);
+            producer.send(batchOf(0));
+
+            Problem problem = problemOf(producer::close);
+            assertThat(problem.code()).isEqualTo(ErrorCode.TIMEOUT);
+            assertThat(problem.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+        }
+    }
+
+    @Test
+    void aWrongKeyIsReportedAndNotRetried() {
+        try (TidewaterClient client =
+                cluster.client().key("guess").timeout(Duration.ofHours(1)).build()) {
+            assertThat(problemOf(() -> client.table("t")).code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        }
+    }
+
+    private static void sendAll(List<Producer> producers, long from, long to) {
+        LongStream.range(from, to).forEach(value -> producers.forEach(producer -> producer.send(batchOf(value))));
+    }
+
+    private static Problem problemOf(ThrowingCallable call) {
+        return TidewaterException.from(catchThrowable(call)).problem();
+    }
+
+    private static List<Long> upTo(int count) {
+        return LongStream.range(0, count).boxed().toList();
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.ColumnType;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class QueryTest {
+    private static final Token TOKEN = Token.of(ModelPartition.TABLE_ID, 0, 5);
+    private static final QueryPage.Head HEAD =
+            new QueryPage.Head(List.of(ResultColumn.of("n", ColumnType.BIGINT)), TOKEN, List.of(), null);
+
+    @AutoClose
+    private final FakeCluster cluster = new FakeCluster();
+
+    @AutoClose
+    private final TidewaterClient client = cluster.client().build();
+
+    @Test
+    void parametersAndTokensReachTheNodeAndEveryPageComesBack() {
+        CompletableFuture<QueryRequest> seen = new CompletableFuture<>();
+        cluster.queries = request -> {
+            seen.complete(request);
+            return page(0, 1);
+        };
+        cluster.pages = next -> page(next.cursor(), (next.cursor() + 1) % 4);
+
+        QueryResult result = client.query(Query.of("SELECT $1, $2, $3", 7, null, LocalDateTime.of(2027, 1, 5, 9, 30))
+                .after(TOKEN)
+                .staleOk());
+
+        assertThat(result.toList()).extracting(row -> row.getLong("n")).containsExactly(0L, 1L, 2L, 3L);
+        assertThat(result.cut()).isEqualTo(TOKEN);
+        assertThat(seen.join().params()).containsExactly(7, null, "2027-01-05T09:30:00");
+        assertThat(seen.join().after()).containsExactly(TOKEN);
+        assertThat(seen.join().staleOk()).isTrue();
+    }
+
+    @Test
+    void aResultThatIsCutShortNeverLooksWhole() {
+        cluster.queries = _ -> page(0, 1);
+        cluster.pages = _ -> {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A fragment failed");
+        };
+        QueryResult result = client.query("SELECT n FROM t");
+        Iterator<Row> rows = result.iterator();
+
+        assertThat(rows.next().get(0)).isEqualTo(0L);
+        assertThatThrownBy(rows::hasNext).hasMessage("A fragment failed");
+        assertThatThrownBy(result::toList).hasMessage("A fragment failed");
+    }
+
+    @Test
+    void closingEarlyCancelsTheStatement() {
+        CompletableFuture<Long> cancelled = new CompletableFuture<>();
+        cluster.queries = _ -> page(0, 9);
+        cluster.pages = next -> {
+            if (next.cancel()) {
+                cancelled.complete(next.cursor());
+            }
+            return page(1, 9);
+        };
+        QueryResult result = client.query("SELECT n FROM t");
+        result.close();
+
+        assertThat(cancelled.join()).isEqualTo(9);
+        assertThatThrownBy(result::toList).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void aReadIsRetriedButAnInsertOfUnknownOutcomeIsNot() {
+        AtomicInteger attempts = new AtomicInteger();
+        cluster.queries = _ -> {
+            if (attempts.incrementAndGet() % 2 == 1) {
+                throw Problem.of(ErrorCode.UNAVAILABLE, "Try again")
+                        .withOutcome(Outcome.UNKNOWN)
+                        .toException();
+            }
+            return page(0, 0);
+        };
+
+        assertThat(client.query("SELECT n FROM t").toList()).hasSize(1);
+        assertThatThrownBy(() -> client.query("INSERT INTO t VALUES (1)")).hasMessage("Try again");
+        assertThat(attempts).hasValue(3);
+    }
+
+    @Test
+    void readsLeaveAPausedNodeLongBeforeTheirTimeout() {
+        cluster.queries = _ -> page(0, 0);
+        client.table("t");
+        cluster.pause(0);
+
+        for (int query = 0; query < 6; query++) {
+            assertThat(client.query(Query.of("SELECT 1").timeout(Duration.ofHours(1)))
+                            .toList())
+                    .hasSize(1);
+        }
+    }
+
+    private static QueryPage page(long value, long cursor) {
+        return new QueryPage(value == 0 ? HEAD : null, List.of(ModelPartition.batchOf(value)), cursor);
+    }
+}

@@ -1,0 +1,123 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.WriteStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SendWindowTest {
+    private static final long DELIVERY_MILLIS = 60_000;
+    private static final Token TOKEN = Token.of(ModelPartition.TABLE_ID, 0, 99);
+    private static final Problem CUT_OFF =
+            Problem.of(ErrorCode.UNAVAILABLE, "Cut off").withOutcome(Outcome.UNKNOWN);
+
+    private final SendWindow window =
+            new SendWindow(Level.REPLICATED, 0, MILLISECONDS.toNanos(DELIVERY_MILLIS), new SplittableRandom(1));
+
+    @Test
+    void aRefusedBatchWaitsOutItsHintAndThenGoesAlone() {
+        Step.Write first = send(5).getFirst();
+        window.onFailure(first, refusal(ErrorCode.OVERLOADED).withRetryAfterMillis(800), 0);
+
+        assertThat(stepsAt(0)).isEmpty();
+        assertThat(stepsAt(799)).isEmpty();
+        assertThat(writesAt(1_000)).extracting(Step.Write::batch).containsExactly(first.batch());
+    }
+
+    @Test
+    void aSilentLeaderIsQuestionedAndItsSuccessorGetsTheBatchAtOnce() {
+        Step.Write first = send(1).getFirst();
+
+        assertThat(stepsAt(250)).containsExactly(new Step.FindLeader(true));
+        window.onLeaderChanged(MILLISECONDS.toNanos(260));
+        assertThat(writesAt(260)).extracting(Step.Write::batch).containsExactly(first.batch());
+    }
+
+    @Test
+    void alreadyWrittenIsSuccessOnARetry() {
+        window.onFailure(retryOfFirst(), alreadyWritten(1), MILLISECONDS.toNanos(100));
+
+        assertThat(stepsAt(100)).singleElement().isInstanceOf(Step.Replicated.class);
+    }
+
+    @Test
+    void alreadyWrittenIsAFailureWhenSomeoneElseHasUsedTheSequences() {
+        window.onFailure(retryOfFirst(), alreadyWritten(500), MILLISECONDS.toNanos(100));
+
+        assertThat(failuresAt(100)).extracting(Problem::code).containsExactly(ErrorCode.ALREADY_WRITTEN);
+    }
+
+    @Test
+    void aFencedBatchIsNeverSentAgain() {
+        window.onFailure(send(1).getFirst(), refusal(ErrorCode.FENCED), 0);
+
+        assertThat(failuresAt(0)).extracting(Problem::outcome).containsExactly(Outcome.NOT_WRITTEN);
+        window.onLeaderChanged(0);
+        assertThat(stepsAt(DELIVERY_MILLIS)).isEmpty();
+    }
+
+    @Test
+    void rowsWrittenByASuccessorAreNotTakenForOurs() {
+        send(1);
+        assertThat(stepsAt(DELIVERY_MILLIS)).containsExactly(new Step.Settle(0));
+        window.onStatus(new WriteStatus(true, Level.REPLICATED, TOKEN, 1, 1), MILLISECONDS.toNanos(DELIVERY_MILLIS));
+
+        assertThat(failuresAt(DELIVERY_MILLIS)).extracting(Problem::outcome).containsExactly(Outcome.UNKNOWN);
+    }
+
+    private Step.Write retryOfFirst() {
+        window.onFailure(send(1).getFirst(), CUT_OFF, 0);
+        stepsAt(0);
+        return writesAt(100).getFirst();
+    }
+
+    private List<Step.Write> send(int batches) {
+        for (int sequence = 0; sequence < batches; sequence++) {
+            window.add(
+                    new HeldBatch(
+                            sequence,
+                            ModelPartition.batchOf(sequence),
+                            new CompletableFuture<>(),
+                            new CompletableFuture<>()),
+                    0);
+        }
+        return writesAt(0);
+    }
+
+    private List<Step.Write> writesAt(long millis) {
+        return stepsAt(millis).stream().map(Step.Write.class::cast).toList();
+    }
+
+    private List<Problem> failuresAt(long millis) {
+        return stepsAt(millis).stream()
+                .map(step -> ((Step.Failed) step).problem())
+                .toList();
+    }
+
+    private List<Step> stepsAt(long millis) {
+        List<Step> steps = new ArrayList<>();
+        long nanos = MILLISECONDS.toNanos(millis);
+        for (Step step = window.next(nanos); step != null; step = window.next(nanos)) {
+            steps.add(step);
+        }
+        return steps;
+    }
+
+    private static Problem alreadyWritten(long nextSequence) {
+        return refusal(ErrorCode.ALREADY_WRITTEN).withNextSequence(nextSequence).withToken(TOKEN);
+    }
+
+    private static Problem refusal(ErrorCode code) {
+        return Problem.of(code, "Refused").withOutcome(Outcome.NOT_WRITTEN);
+    }
+}
