@@ -1,5 +1,6 @@
 package io.tidewater.core;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +64,7 @@ final class TokenText {
                 throw new IllegalArgumentException("its checksum does not match");
             }
             return read(ByteBuffer.wrap(bytes, 0, length));
-        } catch (IllegalArgumentException | java.nio.BufferUnderflowException e) {
+        } catch (IllegalArgumentException | BufferUnderflowException e) {
             throw new TidewaterException(
                     ErrorCode.INVALID_TOKEN, "The token is damaged or cut short; pass it on exactly as received", e);
         }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -45,7 +46,7 @@ public final class Records {
                     }
                 });
         mapper.getFactory()
-                .setStreamReadConstraints(com.fasterxml.jackson.core.StreamReadConstraints.builder()
+                .setStreamReadConstraints(StreamReadConstraints.builder()
                         .maxStringLength(Frames.MAX_BYTES)
                         .build());
         return mapper.registerModule(batches)

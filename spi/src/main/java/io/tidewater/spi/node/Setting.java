@@ -3,10 +3,11 @@ package io.tidewater.spi.node;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** One named setting. Each part declares its own beside the code that uses them, and lists them for the node. */
 public record Setting<T>(String key, String defaultText, String description, Function<String, T> parser) {
-    private static final java.util.regex.Pattern QUANTITY = java.util.regex.Pattern.compile("(\\d+) ?([a-z]*)");
+    private static final Pattern QUANTITY = Pattern.compile("(\\d+) ?([a-z]*)");
     private static final Map<String, Long> BYTES = Map.of(
             "",
             1L,

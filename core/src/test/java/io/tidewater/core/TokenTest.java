@@ -1,0 +1,76 @@
+package io.tidewater.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+
+class TokenTest {
+    private static final Token MIXED = new Token(
+            List.of(new Token.Mark(Long.MAX_VALUE, 1_999, Position.of(Integer.MAX_VALUE, 0xFFFF_FFFFL))),
+            List.of(new Cut(
+                    42, new long[] {Position.NONE, Position.of(1, 0), Position.of(7, 123_456)}, 3, Cut.NO_FLOOR)));
+
+    @Test
+    void textIsUrlSafeAndReadsBack() {
+        assertThat(MIXED.toString()).matches("[A-Za-z0-9_-]+");
+        assertThat(Token.parse(MIXED.toString())).isEqualTo(MIXED);
+        assertThat(Token.of(Long.MAX_VALUE, 17, Position.of(1, 40)).toString()).hasSizeLessThan(32);
+    }
+
+    @Test
+    void everyChangeOfOneCharacterAndEveryTruncationIsRefused() {
+        String text = MIXED.toString();
+        for (int index = 0; index < text.length(); index++) {
+            assertRefused(text.substring(0, index));
+            for (char other = ' '; other < 127; other++) {
+                if (other != text.charAt(index)) {
+                    assertRefused(text.substring(0, index) + other + text.substring(index + 1));
+                }
+            }
+        }
+    }
+
+    @Test
+    void nonsenseWithAValidChecksumIsRefusedOrRead() {
+        SplittableRandom random = new SplittableRandom(3);
+        byte[] valid = Base64.getUrlDecoder().decode(MIXED.toString());
+        for (int round = 0; round < 20_000; round++) {
+            byte[] bytes = valid.clone();
+            for (int change = 0; change < 3; change++) {
+                bytes[random.nextInt(bytes.length - 4)] = (byte) random.nextInt();
+            }
+            CRC32C crc = new CRC32C();
+            crc.update(bytes, 0, bytes.length - 4);
+            ByteBuffer.wrap(bytes).putInt(bytes.length - 4, (int) crc.getValue());
+            try {
+                Token token =
+                        Token.parse(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes));
+                assertThat(token.allMarks()).allMatch(mark -> mark.partition() >= 0 && mark.position() >= 0);
+            } catch (TidewaterException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.INVALID_TOKEN);
+            }
+        }
+    }
+
+    @Test
+    void producersSpreadEvenlyOverPartitions() {
+        int[] counts = new int[16];
+        IntStream.range(0, 16_000).forEach(index -> counts[PartitionId.ofProducer("gateway-" + index, 16)]++);
+
+        assertThat(Arrays.stream(counts)).allMatch(count -> count > 850 && count < 1_150);
+    }
+
+    private static void assertRefused(String text) {
+        assertThatThrownBy(() -> Token.parse(text))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_TOKEN));
+    }
+}

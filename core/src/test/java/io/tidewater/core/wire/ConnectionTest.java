@@ -1,0 +1,121 @@
+package io.tidewater.core.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConnectionTest {
+    record Text(String value) {}
+
+    private static final Method<Text, Text> ECHO = Method.of(50, "echo", Method.Lane.CONTROL, Text.class, Text.class);
+    private static final Method<Text, Text> SILENT =
+            Method.of(51, "silent", Method.Lane.CONTROL, Text.class, Text.class);
+    private static final Method<Text, Text> FOR_NODES =
+            Method.of(150, "peer echo", Method.Lane.CONTROL, Text.class, Text.class);
+
+    private final Network network = new Network("test", 2);
+    private final List<String> heard = new CopyOnWriteArrayList<>();
+    private final InetSocketAddress address;
+
+    ConnectionTest() {
+        Dispatcher<String> dispatcher = new Dispatcher<>(hello -> {
+            if (!"key".equals(hello.secret())) {
+                throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "Wrong key");
+            }
+            return "caller";
+        });
+        dispatcher.serve(ECHO, (text, _) -> {
+            heard.add(text.value());
+            return CompletableFuture.completedFuture(text);
+        });
+        dispatcher.serve(FOR_NODES, (text, _) -> CompletableFuture.completedFuture(text));
+        dispatcher.serve(SILENT, (_, _) -> new CompletableFuture<>());
+        address = (InetSocketAddress)
+                network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), dispatcher::attach)
+                        .localAddress();
+    }
+
+    @AfterEach
+    void stop() {
+        network.close();
+    }
+
+    @Test
+    void callsMadeBeforeTheConnectionIsUpKeepTheirOrder() {
+        Connection connection = new Connection(network, address, Hello.ofClient("key"));
+        List<String> sent =
+                IntStream.range(0, 2_000).mapToObj(Integer::toString).toList();
+
+        List<CompletableFuture<Text>> answers = sent.stream()
+                .map(text -> connection.call(ECHO, new Text(text), 60_000))
+                .toList();
+
+        assertThat(answers.stream().map(answer -> answer.join().value())).containsExactlyElementsOf(sent);
+        assertThat(heard).isEqualTo(sent);
+    }
+
+    @Test
+    void aFailureSaysWhetherTheRequestCanHaveArrived() {
+        Problem refused =
+                problemOf(new Connection(network, address, Hello.ofClient("other")).call(ECHO, new Text("x"), 60_000));
+        assertThat(refused.code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+        assertThat(refused.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+
+        Connection connection = new Connection(network, address, Hello.ofClient("key"));
+        assertThat(problemOf(connection.call(SILENT, new Text("x"), 50)).outcome())
+                .isEqualTo(Outcome.UNKNOWN);
+        assertThat(problemOf(connection.call(FOR_NODES, new Text("x"), 60_000)).code())
+                .isEqualTo(ErrorCode.FORBIDDEN);
+        CompletableFuture<Text> cutOff = connection.call(SILENT, new Text("x"), 60_000);
+        connection.call(ECHO, new Text("x"), 60_000).join();
+        connection.close();
+        assertThat(problemOf(cutOff).outcome()).isEqualTo(Outcome.UNKNOWN);
+    }
+
+    @Test
+    void aDamagedFrameIsNamedAndNeverReachesAHandler() throws IOException {
+        SplittableRandom random = new SplittableRandom(9);
+        byte[] hello = frame(0, Hello.METHOD.request(), Hello.ofClient("key"));
+        for (int round = 0; round < 200; round++) {
+            byte[] request = frame(ECHO.id(), ECHO.request(), new Text("some text"));
+            request[random.nextInt(4, request.length)] ^= (byte) (1 << random.nextInt(8));
+            try (Socket socket = new Socket(address.getAddress(), address.getPort())) {
+                socket.getOutputStream().write(hello);
+                socket.getOutputStream().write(request);
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                        .contains("its checksum does not match");
+            }
+        }
+        assertThat(heard).isEmpty();
+    }
+
+    private static <T> byte[] frame(int method, Codec<T> codec, T value) {
+        ByteBuf frame = Frames.encode(ByteBufAllocator.DEFAULT, Frames.REQUEST, method, method, codec, value);
+        byte[] bytes = ByteBufUtil.getBytes(frame);
+        frame.release();
+        return bytes;
+    }
+
+    private static Problem problemOf(CompletableFuture<?> call) {
+        return call.handle((_, failure) -> TidewaterException.from(failure).problem())
+                .join();
+    }
+}
