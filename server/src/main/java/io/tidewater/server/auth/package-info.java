@@ -1,0 +1,2 @@
+/** Who may talk to a node. */
+package io.tidewater.server.auth;

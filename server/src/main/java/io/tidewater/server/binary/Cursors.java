@@ -1,0 +1,74 @@
+package io.tidewater.server.binary;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.spi.sql.QueryResult;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Results that native clients read a page at a time. One that is not asked for again is cancelled. */
+final class Cursors {
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final long IDLE_SECONDS = 60;
+    private static final int MAX_OPEN = 1_024;
+
+    private final SecureRandom random = new SecureRandom();
+    private final Map<Long, QueryResult> open = new ConcurrentHashMap<>();
+
+    /** Blocks for the first page. The result is closed when its last page is made. */
+    QueryPage first(QueryResult result) {
+        return page(result, result.head());
+    }
+
+    QueryPage next(QueryPage.Next request) {
+        QueryResult result = open.remove(request.cursor());
+        if (result == null) {
+            throw new TidewaterException(
+                    ErrorCode.TIMEOUT,
+                    "The rest of this result was dropped, since it was not read for %d s".formatted(IDLE_SECONDS));
+        }
+        if (request.cancel()) {
+            result.close();
+            return new QueryPage(null, List.of(), 0);
+        }
+        return page(result, null);
+    }
+
+    private QueryPage page(QueryResult result, QueryPage.@Nullable Head head) {
+        boolean kept = false;
+        try {
+            List<ColumnBatch> batches = new ArrayList<>();
+            for (long bytes = 0; bytes < PAGE_BYTES; ) {
+                ColumnBatch batch = result.next();
+                if (batch == null) {
+                    return new QueryPage(head, batches, 0);
+                }
+                batches.add(batch);
+                bytes += batch.sizeBytes();
+            }
+            if (open.size() >= MAX_OPEN) {
+                throw new TidewaterException(ErrorCode.OVERLOADED, "This node has too many results waiting to be read");
+            }
+            // Each page has a name of its own that nobody else can guess.
+            long cursor = random.nextLong(1, Long.MAX_VALUE);
+            open.put(cursor, result);
+            kept = true;
+            CompletableFuture.delayedExecutor(IDLE_SECONDS, TimeUnit.SECONDS, Thread::startVirtualThread)
+                    .execute(() -> Optional.ofNullable(open.remove(cursor)).ifPresent(QueryResult::close));
+            return new QueryPage(head, batches, cursor);
+        } finally {
+            if (!kept) {
+                result.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.tidewater.server.binary;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.TableRoute;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.service.Services;
+import io.tidewater.server.stage.Stages;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.SocketPeers;
+import io.tidewater.spi.sql.Access;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
+public final class NativeEndpoints {
+    private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
+
+    private final Services services;
+    private final Cursors cursors = new Cursors();
+
+    public NativeEndpoints(Services services, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
+        this.services = services;
+        dispatcher.serve(ClientProtocol.WRITE, this::write);
+        dispatcher.serve(ClientProtocol.ROUTE, this::route);
+        dispatcher.serve(
+                ClientProtocol.STATUS,
+                (request, caller) -> services.tables()
+                        .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
+                        .thenCompose(table -> {
+                            caller.access()
+                                    .require(
+                                            Access.Right.WRITE,
+                                            table.definition().name());
+                            return services.writes().status(table.definition(), request);
+                        }));
+        dispatcher.serve(
+                ClientProtocol.QUERY,
+                (request, caller) -> services.workers()
+                        .query(() -> cursors.first(services.sql().execute(request, caller.access()))));
+        dispatcher.serve(
+                ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
+        dispatcher.serve(
+                ClientProtocol.WAIT,
+                (request, caller) -> services.stages()
+                        .await(
+                                request.tokens(),
+                                request.stage(),
+                                caller.access(),
+                                Deadline.afterMillis(request.timeoutMillis()))
+                        .thenApply(_ -> Empty.VALUE));
+        dispatcher.serve(ClientProtocol.WATERMARKS, (request, caller) -> {
+            Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+            return services.tables().byName(request.table(), deadline).thenCompose(table -> {
+                Stages.requireAnyRight(caller.access(), table.definition());
+                return services.stages().watermarks(table.definition().id(), deadline);
+            });
+        });
+        dispatcher.serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
+    }
+
+    private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {
+        TablePlacement table = services.cluster().state().tables().get(request.tableId());
+        if (table == null) {
+            // Writing once the controller has answered could put this batch behind a later one, so the client asks
+            // again.
+            return services.tables()
+                    .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
+                    .handle((_, failure) -> {
+                        Problem problem = failure == null
+                                ? Problem.of(ErrorCode.NOT_LEADER, "This node has only just heard of the table")
+                                : TidewaterException.from(failure).problem();
+                        throw problem.withOutcome(Outcome.NOT_WRITTEN).toException();
+                    });
+        }
+        caller.access().require(Access.Right.WRITE, table.definition().name());
+        return services.writes().writeHere(table.definition(), request);
+    }
+
+    private CompletableFuture<TableRoute> route(TableRoute.Request request, SocketPeers.Caller caller) {
+        return services.tables()
+                .byNameOrId(request.name(), request.tableId(), Deadline.afterMillis(ROUTE_TIMEOUT_MILLIS))
+                .thenApply(table -> {
+                    Stages.requireAnyRight(caller.access(), table.definition());
+                    Map<String, Integer> indexes = new HashMap<>();
+                    List<String> addresses = new ArrayList<>();
+                    for (Member member : services.cluster().state().members().values()) {
+                        if (member.state() != Member.State.GONE) {
+                            indexes.put(member.id(), addresses.size());
+                            addresses.add(member.nativeAddress());
+                        }
+                    }
+                    int[] leaders = table.assignments().stream()
+                            .mapToInt(assignment -> indexes.getOrDefault(assignment.leader(), -1))
+                            .toArray();
+                    return new TableRoute(
+                            table.definition().id(),
+                            table.definition().name(),
+                            table.definition().schema(),
+                            addresses,
+                            leaders);
+                });
+    }
+}

@@ -1,0 +1,2 @@
+/** The node's side of the native client protocol. */
+package io.tidewater.server.binary;

@@ -1,0 +1,213 @@
+package io.tidewater.server.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.ColumnType;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.Channels;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.UUID;
+import org.apache.arrow.memory.BufferAllocator;
+import org.apache.arrow.memory.OutOfMemoryException;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BaseIntVector;
+import org.apache.arrow.vector.BigIntVector;
+import org.apache.arrow.vector.BitVector;
+import org.apache.arrow.vector.DateDayVector;
+import org.apache.arrow.vector.DateMilliVector;
+import org.apache.arrow.vector.DecimalVector;
+import org.apache.arrow.vector.ExtensionTypeVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.FixedSizeBinaryVector;
+import org.apache.arrow.vector.Float4Vector;
+import org.apache.arrow.vector.Float8Vector;
+import org.apache.arrow.vector.FloatingPointVector;
+import org.apache.arrow.vector.IntVector;
+import org.apache.arrow.vector.TimeStampVector;
+import org.apache.arrow.vector.UInt8Vector;
+import org.apache.arrow.vector.ValueVector;
+import org.apache.arrow.vector.VariableWidthFieldVector;
+import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.dictionary.DictionaryEncoder;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
+import org.apache.arrow.vector.ipc.ReadChannel;
+import org.apache.arrow.vector.ipc.message.MessageChannelReader;
+import org.apache.arrow.vector.ipc.message.MessageResult;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.util.ValueVectorUtility;
+
+/** Reads rows from an Arrow IPC stream. Columns go by name, and a value may have any Arrow type that holds it exactly. */
+final class ArrowRows {
+    private static final long MAX_MEMORY_BYTES = 8L * ColumnBatch.MAX_WRITE_BYTES;
+    private static final int MAX_SCHEMA_BYTES = 4 << 20;
+
+    private ArrowRows() {}
+
+    static void read(InputStream body, RowAssembler rows) {
+        try (BufferAllocator allocator = new RootAllocator(MAX_MEMORY_BYTES);
+                ArrowStreamReader reader = new ArrowStreamReader(new BoundedMessages(body, allocator), allocator)) {
+            VectorSchemaRoot root = reader.getVectorSchemaRoot();
+            List<ColumnBuilder> columns = rows.columns(
+                    root.getSchema().getFields().stream().map(Field::getName).toList());
+            while (reader.loadNextBatch()) {
+                rows.requireRoom(root.getRowCount());
+                ValueVectorUtility.validate(root);
+                for (int index = 0; index < columns.size(); index++) {
+                    FieldVector vector = root.getVector(index);
+                    DictionaryEncoding encoding = vector.getField().getDictionary();
+                    if (encoding == null) {
+                        copy(vector, columns.get(index));
+                        continue;
+                    }
+                    verifyOffsets(reader.lookup(encoding.getId()).getVector());
+                    try (ValueVector decoded =
+                            DictionaryEncoder.decode(vector, reader.lookup(encoding.getId()), allocator)) {
+                        copy(decoded, columns.get(index));
+                    }
+                }
+                rows.endRows(root.getRowCount());
+            }
+        } catch (TidewaterException e) {
+            throw e;
+        } catch (OutOfMemoryException e) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE, "The Arrow stream is too large for one write; split it", e);
+        } catch (IOException | RuntimeException e) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST, "This is not an uncompressed Arrow IPC stream: " + e.getMessage(), e);
+        }
+    }
+
+    private static void copy(ValueVector vector, ColumnBuilder column) {
+        if (vector instanceof ExtensionTypeVector<?> extension) {
+            copy(extension.getUnderlyingVector(), column);
+            return;
+        }
+        verifyOffsets(vector);
+        int count = vector.getValueCount();
+        if (count > 0
+                && vector.getNullCount() == 0
+                && hasSameLayout(vector, column.column().type().kind())) {
+            int bytes = count * column.column().type().widthBytes();
+            column.addValues(MemorySegment.ofBuffer(vector.getDataBuffer().nioBuffer(0, bytes)), 0, count);
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            try {
+                if (vector.isNull(row)) {
+                    column.addNull();
+                } else {
+                    copyValue(vector, row, column);
+                }
+            } catch (IllegalArgumentException | ArithmeticException | DateTimeException e) {
+                throw BatchCheck.invalidValue(column.rowCount(), column.column(), String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    /** A wrong offset would be taken for a length to allocate. Arrow's full check is no use on decimals: it refuses valid ones. */
+    private static void verifyOffsets(ValueVector vector) {
+        if (vector instanceof VariableWidthFieldVector) {
+            ValueVectorUtility.validateFull(vector);
+        }
+    }
+
+    private static boolean hasSameLayout(ValueVector vector, ColumnType.Kind kind) {
+        return switch (kind) {
+            case INTEGER -> vector instanceof IntVector;
+            case BIGINT -> vector instanceof BigIntVector;
+            case REAL -> vector instanceof Float4Vector;
+            case DOUBLE -> vector instanceof Float8Vector;
+            case DATE -> vector instanceof DateDayVector;
+            case TIMESTAMP, TIMESTAMPTZ ->
+                vector.getField().getType() instanceof ArrowType.Timestamp time
+                        && time.getUnit() == TimeUnit.MICROSECOND;
+            default -> false;
+        };
+    }
+
+    private static void copyValue(ValueVector vector, int row, ColumnBuilder column) {
+        ColumnType.Kind kind = column.column().type().kind();
+        switch (vector) {
+            case BitVector flags -> column.add(flags.get(row) != 0);
+            case UInt8Vector unsigned -> column.add(unsigned.getObjectNoOverflow(row));
+            case BaseIntVector whole -> column.add(whole.getValueAsLong(row));
+            case FloatingPointVector floating -> column.add(floating.getValueAsDouble(row));
+            case DecimalVector decimal -> column.add(decimal.getObject(row));
+            case DateDayVector days -> column.add(LocalDate.ofEpochDay(days.get(row)));
+            case DateMilliVector millis ->
+                column.add(LocalDate.ofEpochDay(Math.floorDiv(millis.get(row), 86_400_000L)));
+            case TimeStampVector times -> column.add(Instant.EPOCH.plus(times.get(row), unitOf(times)));
+            case FixedSizeBinaryVector fixed
+            when kind == ColumnType.Kind.UUID && fixed.getByteWidth() == 16 -> {
+                ByteBuffer bytes = ByteBuffer.wrap(fixed.get(row));
+                column.add(new UUID(bytes.getLong(), bytes.getLong()));
+            }
+            case FixedSizeBinaryVector fixed -> column.add(fixed.get(row));
+            case VariableWidthFieldVector variable
+            when column.column().type().widthBytes() == 0 -> column.addBytes(MemorySegment.ofArray(variable.get(row)));
+            case VariableWidthFieldVector variable -> {
+                char[] text = new String(variable.get(row), UTF_8).toCharArray();
+                TextValues.parseInto(column, text, 0, text.length);
+            }
+            default ->
+                throw new IllegalArgumentException("Arrow's %s is not a %s"
+                        .formatted(vector.getField().getType(), column.column().type()));
+        }
+    }
+
+    private static ChronoUnit unitOf(TimeStampVector times) {
+        return switch (((ArrowType.Timestamp) times.getField().getType()).getUnit()) {
+            case SECOND -> ChronoUnit.SECONDS;
+            case MILLISECOND -> ChronoUnit.MILLIS;
+            case MICROSECOND -> ChronoUnit.MICROS;
+            case NANOSECOND -> ChronoUnit.NANOS;
+        };
+    }
+
+    /** Arrow allocates whatever length a message claims for its header, so the claim is checked first. */
+    private static final class BoundedMessages extends MessageChannelReader {
+        private final PushbackInputStream body;
+
+        BoundedMessages(InputStream body, BufferAllocator allocator) {
+            this(new PushbackInputStream(body, 8), allocator);
+        }
+
+        private BoundedMessages(PushbackInputStream body, BufferAllocator allocator) {
+            super(new ReadChannel(Channels.newChannel(body)), allocator);
+            this.body = body;
+        }
+
+        @Override
+        public MessageResult readNext() throws IOException {
+            byte[] prefix = body.readNBytes(8);
+            if (prefix.length > 0) {
+                ByteBuffer words = ByteBuffer.wrap(prefix).order(ByteOrder.LITTLE_ENDIAN);
+                if (prefix.length < 8
+                        || words.getInt() != -1
+                        || Integer.compareUnsigned(words.getInt(), MAX_SCHEMA_BYTES) > 0) {
+                    throw new IOException("a message does not start as it should");
+                }
+                body.unread(prefix);
+            }
+            return super.readNext();
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.tidewater.server.format;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.spi.sql.QueryResult;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes a query's result as one JSON object. Numbers keep every digit. */
+public final class JsonResult {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .build();
+
+    private JsonResult() {}
+
+    static void write(QueryResult result, OutputStream out) throws IOException {
+        // It is not closed on failure, because closing would finish the brackets of a result that is not whole.
+        JsonGenerator json = JSON.createGenerator(out);
+        QueryPage.Head head = result.head();
+        json.writeStartObject();
+        json.writeArrayFieldStart("columns");
+        for (ResultColumn column : head.columns()) {
+            json.writeStartObject();
+            json.writeStringField("name", column.name());
+            json.writeStringField("type", column.sqlType());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeArrayFieldStart("rows");
+        for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
+            writeRows(json, head.columns(), batch);
+        }
+        json.writeEndArray();
+        json.writeStringField("cut", head.cut().toString());
+        json.writeArrayFieldStart("behind");
+        for (Laggard laggard : head.behind()) {
+            writeLaggard(json, laggard);
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+        json.writeRaw('\n');
+        json.flush();
+    }
+
+    public static void writeLaggard(JsonGenerator json, Laggard laggard) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("table", laggard.table());
+        json.writeNumberField("partition", laggard.partition());
+        json.writeNumberField("lag_ms", laggard.lagMillis());
+        json.writeStringField("reason", laggard.reason());
+        json.writeEndObject();
+    }
+
+    private static void writeRows(JsonGenerator json, List<ResultColumn> columns, ColumnBatch batch)
+            throws IOException {
+        ColumnVector[] vectors =
+                IntStream.range(0, columns.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
+        for (int row = 0; row < batch.rowCount(); row++) {
+            json.writeStartArray();
+            for (int index = 0; index < vectors.length; index++) {
+                writeValue(json, vectors[index], row, columns.get(index).json());
+            }
+            json.writeEndArray();
+        }
+    }
+
+    private static void writeValue(JsonGenerator json, ColumnVector vector, int row, boolean isJson)
+            throws IOException {
+        if (vector.isNull(row)) {
+            json.writeNull();
+        } else if (isJson) {
+            json.writeRawValue(vector.textAt(row));
+        } else {
+            switch (vector.type().kind()) {
+                case BOOLEAN -> json.writeBoolean(vector.booleanAt(row));
+                case INTEGER -> json.writeNumber(vector.intAt(row));
+                case BIGINT -> json.writeNumber(vector.longAt(row));
+                case REAL -> json.writeNumber(vector.floatAt(row));
+                case DOUBLE -> json.writeNumber(vector.doubleAt(row));
+                case DECIMAL -> json.writeNumber(TextValues.format(vector, row));
+                default -> json.writeString(TextValues.format(vector, row));
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.tidewater.server.format;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Collects the rows of one write under a table's schema, whatever their format, and words the errors. */
+public final class RowAssembler {
+    private static final int ROWS_BETWEEN_SIZE_CHECKS = 64;
+
+    private final Schema schema;
+    private final BatchBuilder builder;
+    private final Map<String, ColumnBuilder> byName = new HashMap<>();
+    private int rows;
+
+    public RowAssembler(Schema schema) {
+        this.schema = schema;
+        this.builder = new BatchBuilder(schema.columns());
+        for (int index = 0; index < builder.columnCount(); index++) {
+            byName.put(builder.column(index).column().name(), builder.column(index));
+        }
+    }
+
+    /** The column of this name, in any letter case. */
+    public ColumnBuilder column(String name) {
+        ColumnBuilder column = byName.get(name);
+        if (column == null) {
+            Column found = schema.find(name)
+                    .orElseThrow(() -> invalidRow("column %s: the table has no such column; it has %s"
+                            .formatted(
+                                    name,
+                                    schema.columns().stream()
+                                            .limit(30)
+                                            .map(Column::name)
+                                            .collect(Collectors.joining(", ")))));
+            column = requireNonNull(byName.get(found.name()));
+        }
+        return column;
+    }
+
+    /** The columns that a header names, each at most once. */
+    public List<ColumnBuilder> columns(List<String> names) {
+        Set<ColumnBuilder> columns = new LinkedHashSet<>();
+        for (String name : names) {
+            if (!columns.add(column(name))) {
+                throw invalidRow("column %s: it is given twice".formatted(name));
+            }
+        }
+        return List.copyOf(columns);
+    }
+
+    /** Makes the column ready for this row's value. Rows that left it out are null. */
+    public void beginValue(ColumnBuilder column) {
+        if (column.rowCount() > rows) {
+            throw invalidValue(column, "it is given twice");
+        }
+        while (column.rowCount() < rows) {
+            column.addNull();
+        }
+    }
+
+    public void addText(ColumnBuilder column, char[] text, int offset, int length) {
+        try {
+            TextValues.parseInto(column, text, offset, length);
+        } catch (IllegalArgumentException e) {
+            throw invalidValue(column, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public void endRow() {
+        endRows(1);
+    }
+
+    public void endRows(int count) {
+        rows += count;
+        if (count > 1 || rows % ROWS_BETWEEN_SIZE_CHECKS == 0) {
+            requireRoom(0);
+        }
+    }
+
+    /** Fails if this many more rows could not fit in one write, even if they were all null. */
+    public void requireRoom(long moreRows) {
+        long fixedBytes = 0;
+        for (Column column : schema.columns()) {
+            fixedBytes += column.type().widthBytes() == 0 ? 4 : column.type().widthBytes();
+        }
+        if (Math.max(builder.sizeBytes(), (rows + moreRows) * fixedBytes) > ColumnBatch.MAX_WRITE_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "The rows pass the limit of %,d bytes for one write at row %,d; split them"
+                            .formatted(ColumnBatch.MAX_WRITE_BYTES, rows + moreRows));
+        }
+    }
+
+    public int rowCount() {
+        return rows;
+    }
+
+    public ColumnBatch finish() {
+        if (rows == 0) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The body has no rows");
+        }
+        while (builder.rowCount() < rows) {
+            builder.column(0).addNull();
+        }
+        return builder.buildForWrite();
+    }
+
+    public TidewaterException invalidValue(ColumnBuilder column, String cause) {
+        return BatchCheck.invalidValue(rows, column.column(), cause);
+    }
+
+    public TidewaterException invalidRow(String cause) {
+        return new TidewaterException(ErrorCode.INVALID_ROW, "Row %d, %s".formatted(rows + 1, cause));
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidewater.server.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A request's named arguments, from its JSON body or query string. An unknown name is an error, since it may be a typo. */
+public final class Arguments {
+    private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
+    private static final int MAX_JSON_BYTES = 16 << 20;
+
+    private final ObjectNode values;
+
+    private Arguments(ObjectNode values, List<String> allowed) {
+        this.values = values;
+        values.fieldNames().forEachRemaining(name -> {
+            if (!allowed.contains(name) && !name.equals("timeout_ms")) {
+                throw invalid("There is no argument '%s' here; use %s"
+                        .formatted(
+                                name,
+                                Stream.concat(allowed.stream(), Stream.of("timeout_ms"))
+                                        .collect(Collectors.joining(", "))));
+            }
+        });
+    }
+
+    public static Arguments ofQuery(Exchange exchange, String... allowed) {
+        return new Arguments(queryOf(exchange), List.of(allowed));
+    }
+
+    /** The body's fields, over any in the query string. */
+    public static Arguments ofBody(Exchange exchange, String... allowed) throws IOException {
+        byte[] bytes = exchange.body().readNBytes(MAX_JSON_BYTES + 1);
+        if (bytes.length > MAX_JSON_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE, "This request's body has at most %,d bytes".formatted(MAX_JSON_BYTES));
+        }
+        try {
+            if (Json.MAPPER.readTree(bytes) instanceof ObjectNode body) {
+                return new Arguments(queryOf(exchange).setAll(body), List.of(allowed));
+            }
+            throw invalid("The body must be a JSON object");
+        } catch (JsonProcessingException e) {
+            throw invalid("The body is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    public boolean has(String name) {
+        return values.hasNonNull(name);
+    }
+
+    public String text(String name) {
+        if (!required(name).isTextual()) {
+            throw invalid("'%s' must be a string".formatted(name));
+        }
+        return values.get(name).textValue();
+    }
+
+    public long number(String name, long max) {
+        String text = required(name).asText();
+        if (!text.matches("\\d{1,19}") || new BigInteger(text).compareTo(BigInteger.valueOf(max)) > 0) {
+            throw invalid("'%s' must be a whole number from 0 to %d".formatted(name, max));
+        }
+        return Long.parseLong(text);
+    }
+
+    public boolean flag(String name) {
+        String text = has(name) ? values.get(name).asText() : "false";
+        if (!text.equals("true") && !text.equals("false")) {
+            throw invalid("'%s' must be true or false".formatted(name));
+        }
+        return text.equals("true");
+    }
+
+    public List<JsonNode> list(String name) {
+        if (has(name) && !values.get(name).isArray()) {
+            throw invalid("'%s' must be an array".formatted(name));
+        }
+        return values.path(name).valueStream().toList();
+    }
+
+    /** An array of tokens, or one token alone. */
+    public List<Token> tokens(String name) {
+        List<JsonNode> texts = values.path(name).isTextual() ? List.of(values.get(name)) : list(name);
+        return texts.stream()
+                .map(text -> Token.parse(text.isTextual() ? text.textValue() : ""))
+                .toList();
+    }
+
+    public @Nullable Long tableId() {
+        return has("table_id") ? number("table_id", Long.MAX_VALUE) : null;
+    }
+
+    public Level level() {
+        return has("level") ? Level.parse(text("level")) : Level.REPLICATED;
+    }
+
+    public Deadline deadline() {
+        return Deadline.afterMillis(has("timeout_ms") ? number("timeout_ms", Long.MAX_VALUE) : DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    public static TidewaterException invalid(String message) {
+        return new TidewaterException(ErrorCode.INVALID_REQUEST, message);
+    }
+
+    private JsonNode required(String name) {
+        if (!has(name)) {
+            throw invalid("'%s' is required".formatted(name));
+        }
+        return values.get(name);
+    }
+
+    private static ObjectNode queryOf(Exchange exchange) {
+        ObjectNode values = Json.object();
+        exchange.queryParameters().forEach((name, given) -> {
+            if (given.size() > 1) {
+                throw invalid("'%s' is given more than once".formatted(name));
+            }
+            values.put(name, given.getFirst());
+        });
+        return values;
+    }
+}

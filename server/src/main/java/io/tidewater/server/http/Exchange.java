@@ -1,0 +1,259 @@
+package io.tidewater.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.sql.Access;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its answer. The connection's thread fills it, and then one handler's thread owns it. */
+public final class Exchange {
+    /** An answer up to this size is sent whole, so that a failure in it can still have its own status. */
+    private static final int CHUNK_BYTES = 256 << 10;
+    /** A client that reads nothing for this long loses its answer. */
+    private static final long MAX_WRITE_PAUSE_SECONDS = 60;
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final QueryStringDecoder uri;
+    private final Semaphore bodyBudget;
+    private final CompositeByteBuf body = Unpooled.compositeBuffer(Integer.MAX_VALUE);
+    private final HttpHeaders answerHeaders = new DefaultHttpHeaders().set("x-content-type-options", "nosniff");
+    private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+
+    private Access access = (_, _) -> false;
+    private @Nullable TidewaterException refusal;
+    private boolean keepAlive;
+    private boolean streaming;
+
+    Exchange(Channel channel, HttpRequest request, Semaphore bodyBudget) {
+        this.channel = channel;
+        this.request = request;
+        this.uri = new QueryStringDecoder(request.uri());
+        this.bodyBudget = bodyBudget;
+        this.keepAlive = HttpUtil.isKeepAlive(request);
+    }
+
+    public String method() {
+        return request.method().name();
+    }
+
+    /** The path's segments, each decoded. */
+    public List<String> path() {
+        return Arrays.stream(uri.rawPath().split("/"))
+                .filter(segment -> !segment.isEmpty())
+                .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+                .toList();
+    }
+
+    public Map<String, List<String>> queryParameters() {
+        return uri.parameters();
+    }
+
+    public @Nullable String header(CharSequence name) {
+        return request.headers().get(name);
+    }
+
+    public Access access() {
+        return access;
+    }
+
+    public int bodyBytes() {
+        return body.readableBytes();
+    }
+
+    public InputStream body() throws IOException {
+        InputStream raw = new ByteBufInputStream(body.duplicate());
+        String encoding = Objects.requireNonNullElse(header(HttpHeaderNames.CONTENT_ENCODING), "identity");
+        return switch (encoding.toLowerCase(Locale.ROOT)) {
+            case "identity" -> raw;
+            case "gzip" ->
+                new GZIPInputStream(raw, 1 << 16) {
+                    @Override
+                    public int read(byte[] buffer, int offset, int length) throws IOException {
+                        if (inf.getBytesWritten() > 4L * HttpConnection.MAX_BODY_BYTES) {
+                            throw new TidewaterException(
+                                    ErrorCode.TOO_LARGE, "The body is too large once unpacked; split it");
+                        }
+                        return super.read(buffer, offset, length);
+                    }
+                };
+            default -> throw new TidewaterException(ErrorCode.INVALID_REQUEST, "Content-Encoding may only be gzip");
+        };
+    }
+
+    /** Completes if the client goes away before it has its answer. */
+    public CompletableFuture<Void> whenAbandoned() {
+        return abandoned;
+    }
+
+    public void setHeader(CharSequence name, Object value) {
+        answerHeaders.set(name, value);
+    }
+
+    public void send(int status, String contentType, byte[] content) {
+        ByteBuf bytes = method().equals("HEAD") ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(content);
+        HttpResponse response =
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), bytes);
+        HttpUtil.setContentLength(response, content.length);
+        finish(channel.writeAndFlush(withHeaders(response, contentType)));
+    }
+
+    /** Starts an answer of unknown length. It is whole only once {@link Answer#end} is called. */
+    public Answer stream(String contentType) {
+        return new Answer(contentType);
+    }
+
+    /** Whether the status has been sent, so that a failure can only break the connection. */
+    boolean isStreaming() {
+        return streaming;
+    }
+
+    /** Sends last words and breaks the connection without the final chunk, which every HTTP client reports as an error. */
+    void breakOff(byte[] lastWords) {
+        channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(lastWords)))
+                .awaitUninterruptibly(1, TimeUnit.SECONDS);
+        channel.close();
+    }
+
+    void grant(Access granted) {
+        access = granted;
+    }
+
+    void refuse(TidewaterException reason) {
+        if (refusal == null) {
+            refusal = reason;
+            releaseBody();
+        }
+    }
+
+    boolean isRefused() {
+        return refusal != null;
+    }
+
+    void throwIfRefused() {
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
+    void closeAfterAnswer() {
+        keepAlive = false;
+    }
+
+    void append(ByteBuf content) {
+        if (refusal != null) {
+            return;
+        }
+        if (bodyBudget.tryAcquire(content.readableBytes())) {
+            body.addComponent(true, content.retain());
+        } else {
+            refuse(new TidewaterException(ErrorCode.OVERLOADED, "This node has too many request bodies in memory"));
+        }
+    }
+
+    void releaseBody() {
+        if (body.refCnt() > 0) {
+            bodyBudget.release(body.readableBytes());
+            body.release();
+        }
+    }
+
+    void abandon() {
+        abandoned.completeAsync(() -> null, Thread::startVirtualThread);
+    }
+
+    private HttpResponse withHeaders(HttpResponse response, String contentType) {
+        response.headers().add(answerHeaders).set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+        return response;
+    }
+
+    private void finish(ChannelFuture lastWrite) {
+        if (!keepAlive) {
+            lastWrite.addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    /** The body of a streamed answer. Writing blocks while the client is slow. */
+    public final class Answer extends OutputStream {
+        private final String contentType;
+        private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
+        private @Nullable ChannelFuture lastWrite;
+
+        private Answer(String contentType) {
+            this.contentType = contentType;
+        }
+
+        @Override
+        public void write(int value) {
+            pending.write(value);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            pending.write(bytes, offset, length);
+            if (pending.size() >= CHUNK_BYTES) {
+                push();
+            }
+        }
+
+        /** Sends what has been written, now. */
+        public void push() throws IOException {
+            if (!streaming) {
+                streaming = true;
+                HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+                HttpUtil.setTransferEncodingChunked(head, true);
+                channel.write(withHeaders(head, contentType));
+            }
+            if (lastWrite != null
+                    && !(lastWrite.awaitUninterruptibly(MAX_WRITE_PAUSE_SECONDS, TimeUnit.SECONDS)
+                            && lastWrite.isSuccess())) {
+                throw new IOException("The client has stopped reading");
+            }
+            lastWrite = channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(pending.toByteArray())));
+            pending.reset();
+        }
+
+        public void end() throws IOException {
+            if (streaming) {
+                push();
+                finish(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
+            } else {
+                send(200, contentType, pending.toByteArray());
+            }
+        }
+    }
+}

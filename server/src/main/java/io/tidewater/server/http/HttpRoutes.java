@@ -1,0 +1,193 @@
+package io.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.util.NetUtil;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Network;
+import io.tidewater.server.auth.Gatekeeper;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets requests in, finds their handlers, and turns failures into answers. */
+public final class HttpRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpRoutes.class);
+
+    /** Runs on a virtual thread of its own, and may block. */
+    public interface Handler {
+        /** {@code names} are the path's segments that stand where the pattern has a {@code *}. */
+        void handle(Exchange exchange, List<String> names) throws IOException;
+    }
+
+    private record Route(String method, List<String> pattern, boolean open, Handler handler) {
+        boolean matches(List<String> path) {
+            return path.size() == pattern.size()
+                    && IntStream.range(0, path.size())
+                            .allMatch(index -> pattern.get(index).equals("*")
+                                    || pattern.get(index).equals(path.get(index)));
+        }
+    }
+
+    private final Gatekeeper gatekeeper;
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private volatile boolean complete;
+
+    public HttpRoutes(Gatekeeper gatekeeper) {
+        this.gatekeeper = gatekeeper;
+    }
+
+    public void add(String method, String pattern, Handler handler) {
+        routes.add(new Route(method, segments(pattern), false, handler));
+    }
+
+    /** Adds a page that needs no key. */
+    public void addOpen(String pattern, Handler handler) {
+        routes.add(new Route("GET", segments(pattern), true, handler));
+    }
+
+    /** Until this is called, an unknown path means that the node is still starting. */
+    public void markComplete() {
+        complete = true;
+    }
+
+    /** Serves on the address. Request bodies in memory never take more than the budget. */
+    public Channel listen(Network network, InetSocketAddress address, long bodyBudgetBytes) {
+        Semaphore budget = new Semaphore(Math.clamp(bodyBudgetBytes, HttpConnection.MAX_BODY_BYTES, Integer.MAX_VALUE));
+        return network.listen(address, channel -> HttpConnection.attach(channel, this, budget));
+    }
+
+    /** Decides from the headers alone, so that a stranger's body is never kept. */
+    void admit(Exchange exchange) {
+        try {
+            List<String> path = exchange.path();
+            boolean open = routes.stream().anyMatch(route -> route.open() && route.matches(path));
+            refuseOtherOrigins(exchange, open);
+            if (!open) {
+                String header = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.AUTHORIZATION), "");
+                exchange.grant(gatekeeper.admitClient(
+                        header.regionMatches(true, 0, "Bearer ", 0, 7)
+                                ? header.substring(7).strip()
+                                : null));
+            }
+            exchange.queryParameters();
+        } catch (TidewaterException e) {
+            exchange.refuse(e);
+        } catch (IllegalArgumentException e) {
+            exchange.refuse(Arguments.invalid("The request's address is malformed: " + e.getMessage()));
+        }
+    }
+
+    void answer(Exchange exchange) {
+        try {
+            route(exchange);
+        } catch (IOException e) {
+            fail(
+                    exchange,
+                    new TidewaterException(ErrorCode.INVALID_REQUEST, "The body cannot be read: " + e.getMessage(), e));
+        } catch (RuntimeException | StackOverflowError e) {
+            fail(exchange, TidewaterException.from(e));
+        }
+    }
+
+    private void route(Exchange exchange) throws IOException {
+        try {
+            exchange.throwIfRefused();
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        }
+        List<String> path = exchange.path();
+        String method = exchange.method().equals("HEAD") ? "GET" : exchange.method();
+        List<Route> onPath =
+                routes.stream().filter(route -> route.matches(path)).toList();
+        Route found = onPath.stream()
+                .filter(route -> route.method().equals(method))
+                .findFirst()
+                .orElseThrow(() -> {
+                    if (!complete) {
+                        return Problem.of(ErrorCode.UNAVAILABLE, "This node is starting")
+                                .withOutcome(Outcome.NOT_WRITTEN)
+                                .toException();
+                    }
+                    return onPath.isEmpty()
+                            ? new TidewaterException(
+                                    ErrorCode.NOT_FOUND, "There is nothing at /" + String.join("/", path))
+                            : Arguments.invalid("This path takes %s, not %s"
+                                    .formatted(onPath.getFirst().method(), method));
+                });
+        found.handler()
+                .handle(
+                        exchange,
+                        IntStream.range(0, path.size())
+                                .filter(index -> found.pattern().get(index).equals("*"))
+                                .mapToObj(path::get)
+                                .toList());
+    }
+
+    /**
+     * A browser lets any page send requests to loopback. It names the page's origin, and a page that points its own
+     * domain at loopback shows in the Host header.
+     */
+    private void refuseOtherOrigins(Exchange exchange, boolean open) {
+        if (gatekeeper.requiresKey()) {
+            return;
+        }
+        String host = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.HOST), "localhost");
+        String origin = exchange.header(HttpHeaderNames.ORIGIN);
+        String site = Objects.requireNonNullElse(exchange.header("sec-fetch-site"), "none");
+        if (!isLoopback(host)
+                || (origin != null && !origin.equalsIgnoreCase("http://" + host))
+                || !(open || site.equals("none") || site.equals("same-origin"))) {
+            throw new TidewaterException(
+                    ErrorCode.FORBIDDEN, "A cluster without keys does not answer web pages from other origins");
+        }
+    }
+
+    private static boolean isLoopback(String hostAndPort) {
+        String host = hostAndPort.replaceFirst(":\\d+$", "");
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
+    }
+
+    private static void fail(Exchange exchange, TidewaterException failure) {
+        Problem problem = failure.problem();
+        if (problem.code() == ErrorCode.INTERNAL) {
+            LOG.error("A request failed unexpectedly", failure);
+        } else if (problem.code() == ErrorCode.NOT_LEADER) {
+            problem = problem.withCode(ErrorCode.UNAVAILABLE, problem.message());
+        } else if (problem.code() == ErrorCode.UNAUTHENTICATED) {
+            exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        }
+        if (problem.code() == ErrorCode.OVERLOADED || problem.code() == ErrorCode.UNAVAILABLE) {
+            long millis = Objects.requireNonNullElse(
+                    problem.retryAfterMillis(), ThreadLocalRandom.current().nextLong(100, 400));
+            problem = problem.withRetryAfterMillis(millis);
+            exchange.setHeader(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(millis, 1_000)));
+        }
+        if (exchange.isStreaming()) {
+            exchange.breakOff(("\n" + Json.error(problem) + "\n").getBytes(UTF_8));
+        } else {
+            Json.send(exchange, problem.code().httpStatus(), Json.error(problem));
+        }
+    }
+
+    private static List<String> segments(String pattern) {
+        return Arrays.stream(pattern.split("/"))
+                .filter(segment -> !segment.isEmpty())
+                .toList();
+    }
+}

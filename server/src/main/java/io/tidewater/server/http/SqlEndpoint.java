@@ -1,0 +1,86 @@
+package io.tidewater.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.server.format.RowFormat;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.sql.QueryResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one statement and streams its result. */
+public final class SqlEndpoint {
+    private final Services services;
+
+    public SqlEndpoint(Services services, HttpRoutes routes) {
+        this.services = services;
+        routes.add("POST", "/v1/sql", (exchange, _) -> run(exchange));
+    }
+
+    private void run(Exchange exchange) throws IOException {
+        Arguments arguments = Arguments.ofBody(exchange, "sql", "params", "after", "at", "stale_ok", "level", "format");
+        List<@Nullable Object> params = new ArrayList<>();
+        arguments.list("params").forEach(value -> params.add(parameter(value)));
+        QueryRequest request = new QueryRequest(
+                arguments.text("sql"),
+                params,
+                arguments.tokens("after"),
+                arguments.tokens("at"),
+                arguments.flag("stale_ok"),
+                arguments.level(),
+                arguments.deadline().remainingMillis());
+        RowFormat format = formatOf(exchange, arguments);
+        services.workers()
+                .query(() -> {
+                    try (QueryResult result = services.sql().execute(request, exchange.access())) {
+                        exchange.whenAbandoned().thenRun(result::close);
+                        answer(exchange, result, format);
+                    } catch (IOException e) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "The result could not be sent", e);
+                    }
+                    return Empty.VALUE;
+                })
+                .join();
+    }
+
+    private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
+        WriteAck write = result.head().write();
+        if (write != null) {
+            Json.send(exchange, 200, Json.ack(write));
+            return;
+        }
+        Exchange.Answer answer = exchange.stream(format.contentType());
+        format.write(result, answer);
+        answer.end();
+    }
+
+    private static RowFormat formatOf(Exchange exchange, Arguments arguments) {
+        if (!arguments.has("format")) {
+            return RowFormat.ofMediaType(Objects.requireNonNullElse(exchange.header(HttpHeaderNames.ACCEPT), ""))
+                    .orElse(RowFormat.JSON);
+        }
+        return Arrays.stream(RowFormat.values())
+                .filter(format -> format.name().equalsIgnoreCase(arguments.text("format")))
+                .findFirst()
+                .orElseThrow(() -> Arguments.invalid("'format' must be json, csv or arrow"));
+    }
+
+    private static @Nullable Object parameter(JsonNode value) {
+        return switch (value.getNodeType()) {
+            case NULL -> null;
+            case BOOLEAN -> value.booleanValue();
+            case STRING -> value.textValue();
+            case NUMBER -> value.numberValue();
+            default -> throw Arguments.invalid("A parameter must be null, true, false, a number or a string");
+        };
+    }
+}

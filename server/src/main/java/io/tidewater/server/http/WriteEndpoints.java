@@ -1,0 +1,155 @@
+package io.tidewater.server.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.format.RowFormat;
+import io.tidewater.server.service.Services;
+import io.tidewater.server.stage.Stages;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes, status calls, and what a writer needs to know of a table. */
+public final class WriteEndpoints {
+    /** Decoding a body larger than this would hold a virtual thread's carrier for too long. */
+    private static final int SMALL_BODY_BYTES = 64 << 10;
+
+    private final Services services;
+
+    public WriteEndpoints(Services services, HttpRoutes routes) {
+        this.services = services;
+        routes.add("GET", "/v1/tables/*", this::describe);
+        routes.add("POST", "/v1/tables/*/rows", this::write);
+        routes.add("POST", "/v1/tables/*/status", this::status);
+    }
+
+    private void describe(Exchange exchange, List<String> names) {
+        Deadline deadline = Arguments.ofQuery(exchange).deadline();
+        TableDefinition table =
+                services.tables().byName(names.getFirst(), deadline).join().definition();
+        Stages.requireAnyRight(exchange.access(), table);
+        // The ID is a string because JavaScript would round it as a number.
+        ObjectNode body = Json.object()
+                .put("name", table.name())
+                .put("table_id", Long.toString(table.id()))
+                .put("partitions", table.partitionCount());
+        ArrayNode columns = body.putArray("columns");
+        table.schema()
+                .columns()
+                .forEach(column -> columns.addObject()
+                        .put("name", column.name())
+                        .put("type", column.type().toString())
+                        .put("nullable", column.nullable()));
+        Json.send(exchange, 200, body);
+    }
+
+    private void write(Exchange exchange, List<String> names) {
+        CompletableFuture<WriteAck> ack;
+        try {
+            ack = start(exchange, names.getFirst());
+        } catch (RuntimeException e) {
+            TidewaterException cause = TidewaterException.from(e);
+            throw new TidewaterException(cause.problem().withOutcome(Outcome.NOT_WRITTEN), cause);
+        }
+        Json.send(exchange, 200, Json.ack(ack.join()));
+    }
+
+    private CompletableFuture<WriteAck> start(Exchange exchange, String tableName) {
+        Arguments arguments = Arguments.ofQuery(exchange, "producer", "sequence", "level", "generation", "table_id");
+        Deadline deadline = arguments.deadline();
+        String producer = arguments.has("producer") ? arguments.text("producer") : "";
+        if (producer.isEmpty()
+                && (arguments.has("producer") || arguments.has("sequence") || arguments.has("generation"))) {
+            throw Arguments.invalid("A sequence or generation needs a producer ID that is not empty");
+        }
+        long sequence = producer.isEmpty() ? 0 : arguments.number("sequence", Long.MAX_VALUE - 1);
+        int generation = arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0;
+        Level level = arguments.level();
+        TablePlacement placement = services.tables()
+                .byNameOrId(tableName, arguments.tableId(), deadline)
+                .join();
+        TableDefinition table = placement.definition();
+        exchange.access().require(Access.Right.WRITE, table.name());
+        ColumnBatch batch = decode(exchange, table.schema());
+        int partition = producer.isEmpty()
+                ? services.writes().anyPartition(placement)
+                : PartitionId.ofProducer(producer, table.partitionCount());
+        return services.writes()
+                .write(
+                        table,
+                        new WriteRequest(
+                                table.id(),
+                                partition,
+                                producer,
+                                sequence,
+                                generation,
+                                level,
+                                deadline.remainingMillis(),
+                                batch));
+    }
+
+    private ColumnBatch decode(Exchange exchange, Schema schema) {
+        RowFormat format = RowFormat.ofMediaType(
+                        Objects.requireNonNullElse(exchange.header(HttpHeaderNames.CONTENT_TYPE), ""))
+                .orElseThrow(
+                        () -> Arguments.invalid(
+                                "Content-Type must be application/x-ndjson, application/json, text/csv or application/vnd.apache.arrow.stream"));
+        boolean small =
+                exchange.bodyBytes() <= SMALL_BODY_BYTES && exchange.header(HttpHeaderNames.CONTENT_ENCODING) == null;
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            try {
+                                return format.read(exchange.body(), schema);
+                            } catch (IOException e) {
+                                throw Arguments.invalid("The body cannot be read: " + e.getMessage());
+                            }
+                        },
+                        small ? Runnable::run : services.workers().decoders())
+                .join();
+    }
+
+    private void status(Exchange exchange, List<String> names) throws IOException {
+        Arguments arguments = Arguments.ofBody(exchange, "producer", "sequence", "generation", "table_id");
+        Deadline deadline = arguments.deadline();
+        TableDefinition table = services.tables()
+                .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
+                .join()
+                .definition();
+        exchange.access().require(Access.Right.WRITE, table.name());
+        WriteStatus status = services.writes()
+                .status(
+                        table,
+                        new StatusRequest(
+                                table.id(),
+                                arguments.text("producer"),
+                                arguments.number("sequence", Long.MAX_VALUE),
+                                arguments.has("generation")
+                                        ? (int) arguments.number("generation", Integer.MAX_VALUE - 1)
+                                        : null,
+                                deadline.remainingMillis()))
+                .join();
+        ObjectNode body = Json.object().put("state", status.written() ? "written" : "not_written");
+        if (status.level() != null && status.token() != null) {
+            body.put("level", status.level().label())
+                    .put("token", status.token().toString());
+        }
+        Json.send(
+                exchange, 200, body.put("next_sequence", status.nextSequence()).put("generation", status.generation()));
+    }
+}

@@ -1,0 +1,2 @@
+/** The HTTP interface. */
+package io.tidewater.server.http;

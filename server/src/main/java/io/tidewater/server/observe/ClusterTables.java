@@ -1,0 +1,190 @@
+package io.tidewater.server.observe;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.server.stage.Stages;
+import io.tidewater.server.stage.TableProgress;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SystemTable;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The system tables that describe nodes, partitions and watermarks. */
+public final class ClusterTables {
+    private record Table(
+            String name, List<Field> fields, BiFunction<Access, Deadline, Stream<List<@Nullable Object>>> source)
+            implements SystemTable {
+        @Override
+        public Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
+            return source.apply(access, deadline);
+        }
+    }
+
+    private final Cluster cluster;
+    private final NodeReports reports;
+    private final Supplier<Stages> stages;
+
+    public ClusterTables(Cluster cluster, NodeReports reports, Supplier<Stages> stages) {
+        this.cluster = cluster;
+        this.reports = reports;
+        this.stages = stages;
+    }
+
+    public List<SystemTable> all() {
+        return List.of(
+                new Table(
+                        "nodes",
+                        fields(
+                                "node_id TEXT",
+                                "state TEXT",
+                                "caught_up BOOLEAN",
+                                "roles TEXT[]",
+                                "zone TEXT",
+                                "http TEXT",
+                                "native TEXT",
+                                "leaders BIGINT",
+                                "replicas BIGINT",
+                                "backlog_bytes BIGINT",
+                                "budget_bytes BIGINT",
+                                "drain_bytes_per_second BIGINT",
+                                "headroom_seconds DOUBLE",
+                                "cpu_seconds DOUBLE",
+                                "resident_bytes BIGINT"),
+                        (_, deadline) -> nodes(deadline)),
+                new Table(
+                        "partitions",
+                        fields(
+                                "table_name TEXT",
+                                "partition_id INTEGER",
+                                "epoch INTEGER",
+                                "leader TEXT",
+                                "replicas TEXT[]",
+                                "active BOOLEAN"),
+                        (access, _) -> readable(access).flatMap(ClusterTables::partitions)),
+                new Table(
+                        "watermarks",
+                        fields(
+                                "table_name TEXT",
+                                "stage TEXT",
+                                "partition_id INTEGER",
+                                "position BIGINT",
+                                "lag_ms BIGINT",
+                                "behind BOOLEAN",
+                                "reason TEXT"),
+                        this::watermarks));
+    }
+
+    private Stream<List<@Nullable Object>> nodes(Deadline deadline) {
+        Map<String, NodeReports.Report> byNode = deadline.await(reports.all());
+        ClusterState state = cluster.state();
+        Map<String, Long> leaders = new HashMap<>();
+        Map<String, Long> replicas = new HashMap<>();
+        state.tables().values().stream()
+                .flatMap(table -> table.assignments().stream())
+                .forEach(assignment -> {
+                    leaders.merge(assignment.leader(), 1L, Long::sum);
+                    assignment.replicas().forEach(replica -> replicas.merge(replica, 1L, Long::sum));
+                });
+        return state.members().values().stream()
+                .sorted(Comparator.comparing(Member::id))
+                .map(member -> {
+                    Map<String, Double> values = byNode.getOrDefault(member.id(), new NodeReports.Report(Map.of()))
+                            .values();
+                    return row(
+                            member.id(),
+                            lowerCase(member.state()),
+                            member.caughtUp() && byNode.containsKey(member.id()),
+                            member.roles().stream()
+                                    .sorted()
+                                    .map(ClusterTables::lowerCase)
+                                    .toList(),
+                            member.zone().isEmpty() ? null : member.zone(),
+                            member.httpAddress(),
+                            member.nativeAddress(),
+                            leaders.getOrDefault(member.id(), 0L),
+                            replicas.getOrDefault(member.id(), 0L),
+                            whole(values.get("log_backlog_bytes")),
+                            whole(values.get("log_budget_bytes")),
+                            whole(values.get("log_drain_bytes_per_second")),
+                            values.get("log_headroom_seconds"),
+                            values.get(NodeReports.CPU_SECONDS),
+                            whole(values.get(NodeReports.RESIDENT_BYTES)));
+                });
+    }
+
+    private static Stream<List<@Nullable Object>> partitions(TablePlacement table) {
+        return IntStream.range(0, table.assignments().size()).mapToObj(partition -> {
+            Assignment assignment = table.assignments().get(partition);
+            return row(
+                    table.definition().name(),
+                    partition,
+                    assignment.epoch(),
+                    assignment.leader(),
+                    assignment.replicas(),
+                    assignment.isActive());
+        });
+    }
+
+    private Stream<List<@Nullable Object>> watermarks(Access access, Deadline deadline) {
+        List<CompletableFuture<TableProgress>> asked = readable(access)
+                .map(table -> stages.get().progress(table.definition().id(), deadline))
+                .toList();
+        return asked.stream()
+                .map(CompletableFuture::join)
+                .flatMap(progress -> progress.stages().stream()
+                        .flatMap(stage -> IntStream.range(0, stage.positions().length)
+                                .mapToObj(partition -> {
+                                    long position = stage.positions()[partition];
+                                    String reason = progress.whyBehind(stage, partition);
+                                    return row(
+                                            progress.table().definition().name(),
+                                            stage.stage().name(),
+                                            partition,
+                                            position == Watermarks.UNPROVEN ? null : position,
+                                            (long) stage.lagMillis()[partition],
+                                            reason != null,
+                                            reason);
+                                })));
+    }
+
+    private Stream<TablePlacement> readable(Access access) {
+        return cluster.state().tables().values().stream()
+                .filter(table ->
+                        access.allows(Access.Right.READ, table.definition().name()))
+                .sorted(Comparator.comparing(table -> table.definition().name()));
+    }
+
+    private static List<SystemTable.Field> fields(String... declarations) {
+        return Arrays.stream(declarations)
+                .map(text -> text.split(" ", 2))
+                .map(parts -> new SystemTable.Field(parts[0], parts[1]))
+                .toList();
+    }
+
+    private static List<@Nullable Object> row(@Nullable Object... values) {
+        return Arrays.asList(values);
+    }
+
+    private static @Nullable Long whole(@Nullable Double value) {
+        return value == null || value.isNaN() ? null : Math.round(value);
+    }
+
+    private static String lowerCase(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+}

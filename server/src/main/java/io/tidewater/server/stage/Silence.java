@@ -1,0 +1,69 @@
+package io.tidewater.server.stage;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.spi.cluster.TablePlacement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Which partitions of one table failed to answer this node the last time, and since when. A call that can do without
+ * them gives them only a moment, so that one frozen partition does not slow every such call.
+ */
+final class Silence {
+    private static final long GRACE_MILLIS = 20;
+
+    private final Map<Integer, Long> sinceNanos = new ConcurrentHashMap<>();
+
+    /** Asks about the partitions, and completes with those that gave no answer. */
+    CompletableFuture<List<Integer>> ask(
+            LeaderRouter router,
+            long tableId,
+            List<Integer> partitions,
+            Deadline patience,
+            LeaderRouter.Ask<Integer> ask) {
+        LeaderRouter.Ask<Integer> noting =
+                (nodeId, asked) -> ask.of(nodeId, asked).thenApply(rest -> {
+                    // An answer that comes after the grace still ends the silence.
+                    if (!sinceNanos.isEmpty()) {
+                        Set<Integer> unanswered = new HashSet<>(rest);
+                        asked.stream()
+                                .filter(partition -> !unanswered.contains(partition))
+                                .forEach(sinceNanos::remove);
+                    }
+                    return rest;
+                });
+        Map<Boolean, List<Integer>> bySilence =
+                partitions.stream().collect(Collectors.partitioningBy(sinceNanos::containsKey));
+        long startNanos = System.nanoTime();
+        return router.ask(tableId, bySilence.getOrDefault(false, List.of()), Integer::intValue, patience, noting)
+                .thenCombine(
+                        router.ask(
+                                tableId,
+                                bySilence.getOrDefault(true, List.of()),
+                                Integer::intValue,
+                                patience.atMostMillis(GRACE_MILLIS),
+                                noting),
+                        (fresh, still) -> {
+                            fresh.forEach(partition -> sinceNanos.putIfAbsent(partition, startNanos));
+                            return Stream.concat(fresh.stream(), still.stream()).toList();
+                        });
+    }
+
+    Laggard laggard(TablePlacement table, int partition) {
+        long now = System.nanoTime();
+        return new Laggard(
+                table.definition().name(),
+                partition,
+                TimeUnit.NANOSECONDS.toMillis(now - sinceNanos.getOrDefault(partition, now)),
+                "its leader %s does not answer, or cannot prove that it leads".formatted(table.leader(partition)));
+    }
+}

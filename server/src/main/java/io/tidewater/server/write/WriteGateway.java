@@ -1,0 +1,311 @@
+package io.tidewater.server.write;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.core.wire.Method;
+import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.stage.Stages;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Checks writes, takes them to their leader, and follows them to their level. Every failure has an outcome. */
+public final class WriteGateway implements RowWriter {
+    /** Past a write's timeout, how long to wait for the leader's own account of it. */
+    private static final long ANSWER_GRACE_MILLIS = 250;
+
+    /** How long a replaced leader is given to answer a write that cannot be sent again. */
+    private static final long HANDOVER_MILLIS = 1_000;
+
+    private static final Method<WriteRequest, WriteAck> FORWARD =
+            new Method<>(710, "write", Method.Lane.BULK, WriteRequest.CODEC, WriteAck.CODEC);
+    private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS =
+            Method.of(711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
+
+    private final NodeContext node;
+    private final Cluster cluster;
+    private final PartitionLogs logs;
+    private final Catalog catalog;
+    private final LeaderRouter router;
+    private final Stages stages;
+
+    public WriteGateway(
+            NodeContext node,
+            Cluster cluster,
+            PartitionLogs logs,
+            Catalog catalog,
+            LeaderRouter router,
+            Stages stages) {
+        this.node = node;
+        this.cluster = cluster;
+        this.logs = logs;
+        this.catalog = catalog;
+        this.router = router;
+        this.stages = stages;
+        node.peers().serve(FORWARD, (request, _) -> logs.append(request));
+        node.peers().serve(FORWARD_STATUS, (request, _) -> logs.status(request).thenApply(this::withLevel));
+    }
+
+    /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
+    public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest request) {
+        verify(table, request);
+        if (request.level() != Level.DURABLE) {
+            return logs.append(request);
+        }
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        return logs.append(request).thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+    }
+
+    /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */
+    public CompletableFuture<WriteAck> write(TableDefinition table, WriteRequest request) {
+        verify(table, request);
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        return new Forwarding(request, deadline).run().thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+    }
+
+    @Override
+    public CompletableFuture<WriteAck> write(long tableId, ColumnBatch batch, Level level, Deadline deadline) {
+        try {
+            TablePlacement table = cluster.state().table(tableId);
+            return write(
+                    table.definition(),
+                    new WriteRequest(tableId, anyPartition(table), "", 0, 0, level, deadline.remainingMillis(), batch));
+        } catch (TidewaterException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /** A partition for a write without a producer: one of this node's if a few draws find one, and else one that is up. */
+    public int anyPartition(TablePlacement table) {
+        Map<String, Member> members = cluster.state().members();
+        int chosen = ThreadLocalRandom.current().nextInt(table.assignments().size());
+        for (int draw = 0; draw < 16 && !table.leader(chosen).equals(node.nodeId()); draw++) {
+            int other = ThreadLocalRandom.current().nextInt(table.assignments().size());
+            Member leader = members.get(table.leader(other));
+            chosen = leader != null && leader.state() == Member.State.UP ? other : chosen;
+        }
+        return chosen;
+    }
+
+    public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request) {
+        if (request.producer().isEmpty()) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A status call needs a producer");
+        }
+        verifyProducer(request.producer(), request.sequence(), Objects.requireNonNullElse(request.generation(), 0));
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        int partition = PartitionId.ofProducer(request.producer(), table.partitionCount());
+        Settlement settlement = new Settlement(request, deadline);
+        return router.ask(
+                        table.id(),
+                        List.of(partition),
+                        Integer::intValue,
+                        deadline,
+                        (nodeId, _) -> settlement.ask(nodeId))
+                .thenApply(missing -> {
+                    WriteStatus answer = settlement.answer;
+                    if (answer == null) {
+                        throw router.unreachable(table.id(), missing);
+                    }
+                    return answer;
+                });
+    }
+
+    private WriteStatus withLevel(WriteStatus status) {
+        Token token = status.token();
+        boolean durable = token != null
+                && token.allMarks().allMatch(mark -> {
+                    long[] boundary = catalog.knownBoundary(mark.tableId());
+                    return boundary != null && boundary[mark.partition()] >= mark.position();
+                });
+        return status.written() && durable
+                ? new WriteStatus(true, Level.DURABLE, token, status.nextSequence(), status.generation())
+                : status;
+    }
+
+    private CompletableFuture<WriteAck> reachLevel(WriteAck ack, Level level, Deadline deadline) {
+        if (ack.level().reaches(level)) {
+            return CompletableFuture.completedFuture(ack);
+        }
+        return stages.await(List.of(ack.token()), level.label(), Access.ALL, deadline)
+                .handle((_, failure) -> {
+                    if (failure == null) {
+                        return ack.withLevel(level);
+                    }
+                    Problem cause = TidewaterException.from(failure).problem();
+                    String message = "The rows are %s but not yet %s; wait on the token or retry. %s"
+                            .formatted(ack.level().label(), level.label(), cause.message());
+                    throw Problem.of(cause.code(), message)
+                            .withWritten(ack.level(), ack.token())
+                            .toException();
+                });
+    }
+
+    private static void verify(TableDefinition table, WriteRequest request) {
+        try {
+            verifyProducer(request.producer(), request.sequence(), request.generation());
+            boolean routed = request.hasProducer()
+                    ? request.partition() == PartitionId.ofProducer(request.producer(), table.partitionCount())
+                    : request.partition() >= 0 && request.partition() < table.partitionCount();
+            if (!routed) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST, "This write does not belong in partition " + request.partition());
+            }
+            BatchCheck.verify(request.batch(), table.schema());
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        }
+    }
+
+    private static void verifyProducer(String producer, long sequence, int generation) {
+        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "A producer ID has at most %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+        }
+        if (sequence < 0 || generation < 0) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "Sequences and generations start at 0");
+        }
+    }
+
+    /** One write on its way to the leader, over as many attempts as are safe. */
+    private final class Forwarding {
+        private final WriteRequest request;
+        private final Deadline deadline;
+        private final CompletableFuture<WriteAck> result = new CompletableFuture<>();
+        /** Attempts that are not known to have added nothing. */
+        private final AtomicInteger uncertain = new AtomicInteger();
+
+        private volatile @Nullable Problem lastProblem;
+        private CompletableFuture<List<Integer>> lastAttempt = CompletableFuture.completedFuture(List.of());
+
+        Forwarding(WriteRequest request, Deadline deadline) {
+            this.request = request;
+            this.deadline = deadline;
+        }
+
+        CompletableFuture<WriteAck> run() {
+            Deadline patience = Deadline.afterMillis(deadline.remainingMillis() + ANSWER_GRACE_MILLIS);
+            router.ask(request.tableId(), List.of(request.partition()), Integer::intValue, patience, this::attempt)
+                    .whenComplete((_, failure) -> giveUp(
+                            failure == null
+                                    ? null
+                                    : TidewaterException.from(failure).problem()));
+            return result;
+        }
+
+        private synchronized CompletableFuture<List<Integer>> attempt(String nodeId, List<Integer> partition) {
+            if (result.isDone() || (deadline.hasPassed() && lastProblem != null)) {
+                return CompletableFuture.completedFuture(List.of());
+            }
+            if (!request.hasProducer() && uncertain.get() > 0) {
+                // A second attempt could write the rows twice. A leader that hands over in good order still answers the
+                // first.
+                return lastAttempt
+                        .copy()
+                        .completeOnTimeout(List.of(), HANDOVER_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenApply(rest -> uncertain.get() > 0 ? List.of() : rest);
+            }
+            uncertain.incrementAndGet();
+            lastProblem = null;
+            WriteRequest timed = new WriteRequest(
+                    request.tableId(),
+                    request.partition(),
+                    request.producer(),
+                    request.sequence(),
+                    request.generation(),
+                    request.level(),
+                    deadline.remainingMillis(),
+                    request.batch());
+            lastAttempt = node.peers()
+                    .call(nodeId, FORWARD, timed, deadline.remainingMillis() + ANSWER_GRACE_MILLIS)
+                    .handle((ack, failure) -> {
+                        if (failure == null) {
+                            result.complete(ack);
+                            return List.of();
+                        }
+                        Problem problem = TidewaterException.from(failure).problem();
+                        lastProblem = problem;
+                        if (problem.outcome() == Outcome.NOT_WRITTEN) {
+                            uncertain.decrementAndGet();
+                        }
+                        if (problem.code() == ErrorCode.NOT_LEADER
+                                || (problem.code() == ErrorCode.UNAVAILABLE && problem.retryAfterMillis() == null)) {
+                            return partition;
+                        }
+                        giveUp(problem);
+                        return List.of();
+                    });
+            return lastAttempt;
+        }
+
+        private synchronized void giveUp(@Nullable Problem cause) {
+            if (result.isDone()) {
+                return;
+            }
+            Problem problem = cause != null ? cause : lastProblem;
+            if (problem == null || problem.code() == ErrorCode.NOT_LEADER) {
+                problem = Problem.of(
+                        ErrorCode.UNAVAILABLE,
+                        "Partition %d has no leader that answers".formatted(request.partition()));
+            }
+            if (problem.outcome() != Outcome.WRITTEN) {
+                problem = problem.withOutcome(uncertain.get() > 0 ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
+            }
+            result.completeExceptionally(problem.toException());
+        }
+    }
+
+    /** One status call on its way to the leader. */
+    private final class Settlement {
+        private final StatusRequest request;
+        private final Deadline deadline;
+        private volatile @Nullable WriteStatus answer;
+
+        Settlement(StatusRequest request, Deadline deadline) {
+            this.request = request;
+            this.deadline = deadline;
+        }
+
+        CompletableFuture<List<Integer>> ask(String nodeId) {
+            StatusRequest timed = new StatusRequest(
+                    request.tableId(),
+                    request.producer(),
+                    request.sequence(),
+                    request.generation(),
+                    deadline.remainingMillis());
+            return node.peers()
+                    .call(nodeId, FORWARD_STATUS, timed, deadline.remainingMillis())
+                    .thenApply(status -> {
+                        answer = status;
+                        return List.of();
+                    });
+        }
+    }
+}

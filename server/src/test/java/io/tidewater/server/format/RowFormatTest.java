@@ -1,0 +1,259 @@
+package io.tidewater.server.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.http.Json;
+import io.tidewater.spi.sql.QueryResult;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.ValueLayout;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RowFormatTest {
+    private static final Schema EVERY_TYPE = schema(
+            ColumnType.BOOLEAN,
+            ColumnType.INTEGER,
+            ColumnType.BIGINT,
+            ColumnType.REAL,
+            ColumnType.DOUBLE,
+            ColumnType.decimal(10, 2),
+            ColumnType.decimal(38, 5),
+            ColumnType.DATE,
+            ColumnType.TIMESTAMP,
+            ColumnType.TIMESTAMPTZ,
+            ColumnType.TEXT,
+            ColumnType.BLOB,
+            ColumnType.UUID);
+    private static final Schema NUMBER_AND_TEXT = schema(ColumnType.BIGINT, ColumnType.TEXT);
+
+    @ParameterizedTest
+    @EnumSource(names = {"CSV", "ARROW"})
+    void aResultReadsBackAsTheSameRows(RowFormat format) throws IOException {
+        ColumnBatch rows = new BatchBuilder(EVERY_TYPE.columns())
+                .addRow(
+                        true,
+                        Integer.MIN_VALUE,
+                        Long.MAX_VALUE,
+                        0.1f,
+                        -1e300,
+                        new BigDecimal("-12.30"),
+                        new BigDecimal("123456789012345678901234567890123.00001"),
+                        LocalDate.of(1, 1, 1),
+                        LocalDateTime.parse("1969-12-31T23:59:59.999999"),
+                        Instant.parse("2027-01-05T10:00:00Z"),
+                        "a \"quoted\", two-line\ntext; é🌊",
+                        new byte[] {0, -1},
+                        UUID.fromString("f0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f"))
+                .addRow(new Object[13])
+                .addRow(
+                        false,
+                        0,
+                        0L,
+                        Float.NaN,
+                        Double.NEGATIVE_INFINITY,
+                        BigDecimal.ZERO,
+                        BigDecimal.ONE,
+                        LocalDate.of(9999, 12, 31),
+                        LocalDateTime.parse("2027-01-05T00:00"),
+                        Instant.EPOCH,
+                        "",
+                        new byte[0],
+                        new UUID(0, 0))
+                .build();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        format.write(result(EVERY_TYPE, rows, null), out);
+
+        ColumnBatch read = format.read(new ByteArrayInputStream(out.toByteArray()), EVERY_TYPE);
+
+        BatchCheck.verify(read, EVERY_TYPE);
+        assertThat(bytesOf(read)).isEqualTo(bytesOf(rows));
+    }
+
+    @Test
+    void theSameRowsGiveTheSameBytesHoweverTheyAreSpelled() throws IOException {
+        byte[] expected = bytesOf(new BatchBuilder(NUMBER_AND_TEXT.columns())
+                .addRow(1, "x")
+                .addRow(null, "y")
+                .addRow(30, null)
+                .buildForWrite());
+
+        assertThat(bytesOf(read(RowFormat.JSON, "{\"c0\":1,\"c1\":\"x\"}\r\n\n{\"C1\":\"y\"}\n{\"c0\":3e1}\n")))
+                .isEqualTo(expected);
+        assertThat(bytesOf(read(
+                        RowFormat.JSON,
+                        "\uFEFF[{\"c1\":\"x\",\"c0\":\"1\"},{\"c0\":null,\"c1\":\"y\"},{\"c0\":30.0}]")))
+                .isEqualTo(expected);
+        assertThat(bytesOf(read(RowFormat.CSV, "c0,c1\n1,x\n,y\n30,"))).isEqualTo(expected);
+        assertThat(bytesOf(read(RowFormat.CSV, "\uFEFF\r\n\"C1\"; c0\r\nx;\"1\"\r\n\r\ny;\"\"\r\n; 30\r\n")))
+                .isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            JSON | {"c0":1}{"c0":1.5}                 | Row 2, column c0: '1.5' is not a valid BIGINT
+            JSON | {"c0":9223372036854775808}         | Row 1, column c0
+            JSON | {"c0":1e999999999}                 | Row 1, column c0
+            JSON | {"c0":true}                        | Row 1, column c0: true is not a BIGINT
+            JSON | {"c1":7}                           | Row 1, column c1: 7 is not a TEXT
+            JSON | {"c1":"\\ud800"}                   | Row 1, column c1
+            JSON | {"c0":1,"C0":2}                    | Row 1, column c0: it is given twice
+            JSON | {"c0":1}{"c9":1}                   | Row 2, column c9: the table has no such column
+            JSON | [{"c0":1},{"c0":                   | Row 2, line 1: this is not valid JSON
+            JSON | [1]                                | a row must be a JSON object
+            CSV  | c0,c1\\n1,a\\n2                    | Row 2, line 3: it has fewer fields
+            CSV  | c0,c1\\n1,a,b                      | Row 1, line 2: it has more fields
+            CSV  | c0,c1\\n1,a\\nx,b                  | Row 2, column c0: 'x' is not a valid BIGINT
+            CSV  | c0,c1\\n1,"a\\n2,b                 | quote
+            CSV  | c0,c0\\n1,1                        | column c0: it is given twice
+            """)
+    void aBadRowIsNamed(RowFormat format, String body, String message) {
+        assertThatThrownBy(() -> read(format, body.replace("\\n", "\n")))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_ROW))
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void timestampsAgreeWithTheJavaLibrary() {
+        SplittableRandom random = new SplittableRandom(7);
+        for (int round = 0; round < 10_000; round++) {
+            Instant time = Instant.ofEpochSecond(
+                    random.nextLong(-60_000_000_000L, 250_000_000_000L),
+                    random.nextInt(3) * 1_000L * random.nextInt(500_000));
+            char[] text = time.atOffset(ZoneOffset.ofTotalSeconds(900 * random.nextInt(-48, 49)))
+                    .toString()
+                    .toCharArray();
+            assertThat(IsoTime.parseTimestamp(text, 0, text.length))
+                    .isEqualTo(time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000);
+        }
+        for (String bad : List.of(
+                "2027-02-29",
+                "01/02/2007",
+                "2027-01-05T24:00",
+                "2027-01-05T10:00:00.",
+                "2027-01-05T10:00 UTC",
+                "2027-00-01")) {
+            assertThatThrownBy(() -> IsoTime.parseTimestamp(bad.toCharArray(), 0, bad.length()))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void damagedArrowGetsAnErrorWithACode() throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        RowFormat.ARROW.write(
+                result(
+                        NUMBER_AND_TEXT,
+                        new BatchBuilder(NUMBER_AND_TEXT.columns())
+                                .addRow(1, "one")
+                                .addRow(null, "two")
+                                .build(),
+                        null),
+                out);
+        SplittableRandom random = new SplittableRandom(11);
+        int refused = 0;
+        for (int round = 0; round < 3_000; round++) {
+            byte[] bytes = out.toByteArray();
+            bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+            try {
+                BatchCheck.verify(
+                        RowFormat.ARROW.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT), NUMBER_AND_TEXT);
+            } catch (TidewaterException e) {
+                assertThat(e.code()).isIn(ErrorCode.INVALID_REQUEST, ErrorCode.INVALID_ROW, ErrorCode.TOO_LARGE);
+                refused++;
+            }
+        }
+        assertThat(refused).isPositive();
+    }
+
+    @Test
+    void aJsonResultThatFailsIsNeverValidJson() {
+        BatchBuilder many = new BatchBuilder(NUMBER_AND_TEXT.columns());
+        IntStream.range(0, 5_000).forEach(row -> many.addRow(row, "row"));
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        TidewaterException failure = new TidewaterException(ErrorCode.UNAVAILABLE, "The last fragment failed");
+
+        assertThatThrownBy(() -> RowFormat.JSON.write(result(NUMBER_AND_TEXT, many.build(), failure), out))
+                .isSameAs(failure);
+
+        assertThat(out.size()).isPositive();
+        assertThatThrownBy(() -> Json.MAPPER.readTree(out.toByteArray())).isInstanceOf(IOException.class);
+    }
+
+    private static ColumnBatch read(RowFormat format, String body) throws IOException {
+        return format.read(new ByteArrayInputStream(body.getBytes(UTF_8)), NUMBER_AND_TEXT);
+    }
+
+    private static byte[] bytesOf(ColumnBatch batch) {
+        return batch.bytes().toArray(ValueLayout.JAVA_BYTE);
+    }
+
+    private static Schema schema(ColumnType... types) {
+        return new Schema(
+                1,
+                IntStream.range(0, types.length)
+                        .mapToObj(index ->
+                                new Column(Column.FIRST_USER_FIELD_ID + index, "c" + index, types[index], true))
+                        .toList(),
+                Column.FIRST_USER_FIELD_ID + types.length - 1);
+    }
+
+    private static QueryResult result(Schema schema, ColumnBatch rows, RuntimeException failureAtEnd) {
+        Iterator<ColumnBatch> batches = List.of(rows).iterator();
+        return new QueryResult() {
+            @Override
+            public QueryPage.Head head() {
+                return new QueryPage.Head(
+                        schema.columns().stream()
+                                .map(column -> ResultColumn.of(column.name(), column.type()))
+                                .toList(),
+                        Token.of(List.of()),
+                        List.of(),
+                        null);
+            }
+
+            @Override
+            public String command() {
+                return "SELECT";
+            }
+
+            @Override
+            public ColumnBatch next() {
+                if (!batches.hasNext() && failureAtEnd != null) {
+                    throw failureAtEnd;
+                }
+                return batches.hasNext() ? batches.next() : null;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+}
