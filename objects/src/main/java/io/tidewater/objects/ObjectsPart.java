@@ -1,0 +1,50 @@
+package io.tidewater.objects;
+
+import io.tidewater.objects.cache.DiskCache;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.objects.s3.StoreSettings;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's access to the object store, and its cache of files. It starts whether or not the store is up. */
+public final class ObjectsPart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = Stream.<Setting<?>>concat(
+                    StoreSettings.ALL.stream(), DiskCache.SETTINGS.stream())
+            .toList();
+
+    private final StoreClient client;
+    private final DiskCache cache;
+
+    private ObjectsPart(StoreClient client, DiskCache cache) {
+        this.client = client;
+        this.cache = cache;
+    }
+
+    public static ObjectsPart start(NodeContext context) {
+        StoreClient client = new StoreClient(context.settings(), context.metrics());
+        try {
+            return new ObjectsPart(client, DiskCache.open(context, client.store()));
+        } catch (RuntimeException e) {
+            client.close();
+            throw e;
+        }
+    }
+
+    public ObjectStore store() {
+        return client.store();
+    }
+
+    public FileCache cache() {
+        return cache;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+        cache.close();
+    }
+}

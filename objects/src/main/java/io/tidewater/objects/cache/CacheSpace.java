@@ -1,0 +1,230 @@
+package io.tidewater.objects.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.Deadline;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Which objects are cached, and the room that they take. Bytes are reserved before they are written, and the objects
+ * that have gone longest without a lease are evicted to make room. Files are deleted outside the lock, so each copy has
+ * a serial number in its name: {@code <UUID of the key>_<size>_<serial>}.
+ */
+final class CacheSpace {
+    private static final Logger LOG = LoggerFactory.getLogger(CacheSpace.class);
+    private static final Pattern DATA_FILE = Pattern.compile("(([0-9a-f-]{36})_(\\d{1,13}))_(\\d{1,18})\\.data");
+    /** Bounds the heap and the time to start, when objects are tiny. */
+    private static final int MAX_OBJECTS = 50_000;
+
+    /** The mutable fields are guarded by the space. */
+    static final class Slot {
+        private final String name;
+        private final CachedObject object;
+        private long bytes;
+        private int leases;
+        private boolean unwanted;
+
+        private Slot(String name, CachedObject object) {
+            this.name = name;
+            this.object = object;
+        }
+
+        CachedObject object() {
+            return object;
+        }
+    }
+
+    private final Path directory;
+    private final long maxBytes;
+    private final LongSupplier spareDiskBytes;
+    private final LongAdder evictions;
+    /** The least recently leased comes first. */
+    private final Map<String, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long usedBytes;
+    private long lastSerial;
+
+    /** {@code spareDiskBytes} is how much more of the disk the cache may take; below zero, it gives some back. */
+    CacheSpace(Path directory, long maxBytes, LongSupplier spareDiskBytes, LongAdder evictions) {
+        this.directory = directory;
+        this.maxBytes = maxBytes;
+        this.spareDiskBytes = spareDiskBytes;
+        this.evictions = evictions;
+    }
+
+    /** Takes over what an earlier run left, and deletes what it cannot use. */
+    synchronized void load() throws IOException {
+        List<Path> files;
+        try (Stream<Path> listing = Files.list(directory)) {
+            files = listing.toList();
+        }
+        record Found(Path path, long modifiedMillis) {}
+        Set<String> kept = new HashSet<>();
+        for (Found found : files.stream()
+                .map(path -> new Found(path, path.toFile().lastModified()))
+                .sorted(Comparator.comparingLong(Found::modifiedMillis))
+                .toList()) {
+            Matcher name = DATA_FILE.matcher(found.path().getFileName().toString());
+            if (name.matches() && !slots.containsKey(name.group(1))) {
+                String stem = name.group(1) + "_" + name.group(4);
+                lastSerial = Math.max(lastSerial, Long.parseLong(name.group(4)));
+                if (restore(name.group(1), stem, Long.parseLong(name.group(3)))) {
+                    kept.addAll(List.of(stem + CachedObject.DATA_SUFFIX, stem + CachedObject.SUMS_SUFFIX));
+                }
+            }
+        }
+        for (Path file : files) {
+            if (!kept.contains(file.getFileName().toString())) {
+                Files.delete(file);
+            }
+        }
+        trim();
+    }
+
+    Slot lease(String key, long sizeBytes) {
+        String name = nameOf(key, sizeBytes);
+        synchronized (this) {
+            Slot slot = slots.computeIfAbsent(
+                    name,
+                    _ -> new Slot(name, new CachedObject(directory.resolve(name + "_" + ++lastSerial), sizeBytes)));
+            slot.leases++;
+            return slot;
+        }
+    }
+
+    /** One more lease on a slot that the caller holds. */
+    synchronized void retain(Slot slot) {
+        slot.leases++;
+    }
+
+    void release(Slot slot) {
+        synchronized (this) {
+            if (--slot.leases > 0) {
+                return;
+            }
+            notifyAll();
+            if (!slot.unwanted && slot.bytes > 0) {
+                return;
+            }
+            slots.remove(slot.name);
+            usedBytes -= slot.bytes;
+        }
+        delete(slot);
+    }
+
+    void forget(String key, long sizeBytes) {
+        Slot slot = lease(key, sizeBytes);
+        synchronized (this) {
+            slot.unwanted = true;
+        }
+        release(slot);
+    }
+
+    /** Returns whether the slot may grow by this much. Leases on other slots may have to end first. */
+    boolean reserve(Slot slot, long bytes, Deadline deadline) throws InterruptedException {
+        long spareBytes = spareDiskBytes.getAsLong();
+        List<Slot> evicted = new ArrayList<>();
+        try {
+            synchronized (this) {
+                long limitBytes = Math.min(maxBytes, usedBytes + spareBytes) - bytes;
+                while (!evictDownTo(limitBytes, evicted)) {
+                    if (deadline.hasPassed()) {
+                        return false;
+                    }
+                    wait(Math.max(1, deadline.remainingMillis()));
+                }
+                charge(slot, bytes);
+                return true;
+            }
+        } finally {
+            evicted.forEach(CacheSpace::delete);
+        }
+    }
+
+    synchronized void refund(Slot slot, long bytes) {
+        charge(slot, -bytes);
+        notifyAll();
+    }
+
+    /** Gives disk back when others have filled it. */
+    void trim() {
+        long spareBytes = spareDiskBytes.getAsLong();
+        List<Slot> evicted = new ArrayList<>();
+        synchronized (this) {
+            evictDownTo(Math.min(maxBytes, usedBytes + spareBytes), evicted);
+        }
+        evicted.forEach(CacheSpace::delete);
+    }
+
+    long maxBytes() {
+        return maxBytes;
+    }
+
+    synchronized long usedBytes() {
+        return usedBytes;
+    }
+
+    synchronized int objectCount() {
+        return slots.size();
+    }
+
+    private boolean restore(String name, String stem, long sizeBytes) {
+        Slot slot = new Slot(name, new CachedObject(directory.resolve(stem), sizeBytes));
+        try {
+            charge(slot, slot.object.load());
+            slots.put(name, slot);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void charge(Slot slot, long bytes) {
+        slot.bytes += bytes;
+        usedBytes += bytes;
+    }
+
+    private boolean evictDownTo(long limitBytes, List<Slot> evicted) {
+        Iterator<Slot> oldestFirst = slots.values().iterator();
+        while ((usedBytes > limitBytes || slots.size() > MAX_OBJECTS) && oldestFirst.hasNext()) {
+            Slot slot = oldestFirst.next();
+            if (slot.leases == 0) {
+                oldestFirst.remove();
+                usedBytes -= slot.bytes;
+                evictions.increment();
+                evicted.add(slot);
+            }
+        }
+        return usedBytes <= limitBytes;
+    }
+
+    private static String nameOf(String key, long sizeBytes) {
+        return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)) + "_" + sizeBytes;
+    }
+
+    private static void delete(Slot slot) {
+        try {
+            slot.object.delete();
+        } catch (IOException e) {
+            LOG.warn("Could not delete {}", slot.object.path(), e);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.objects.policy;
+
+import io.tidewater.core.Deadline;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Drives {@link StoreHealth}, and probes the store while it is in doubt. A healthy store gets no probes. */
+final class HealthMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
+    private static final long PROBE_INTERVAL_MILLIS = 150;
+    /** A slow probe is left running, since its answer still shows that the store is up, but is joined by another. */
+    private static final long PROBE_PATIENCE_MILLIS = 1_000;
+
+    private final StoreHealth health = new StoreHealth();
+    private final Runnable probe;
+    private final Runnable onOutage;
+    private final ExecutorService executor;
+    private volatile boolean down;
+    private volatile String lastFailure = "";
+
+    HealthMonitor(Runnable probe, Runnable onOutage, ExecutorService executor) {
+        this.probe = probe;
+        this.onOutage = onOutage;
+        this.executor = executor;
+    }
+
+    boolean isDown() {
+        return down;
+    }
+
+    String lastFailure() {
+        return lastFailure;
+    }
+
+    synchronized void answered() {
+        health.answered();
+        publish();
+    }
+
+    synchronized void stalled() {
+        if (!health.isInDoubt()) {
+            lastFailure = "it does not answer";
+        }
+        health.stalled(System.nanoTime());
+        notifyAll();
+    }
+
+    synchronized void failed(AttemptFailure failure) {
+        lastFailure = String.valueOf(failure.getMessage());
+        health.failed(System.nanoTime());
+        publish();
+        notifyAll();
+    }
+
+    /** Returns whether the store is up. */
+    synchronized boolean awaitUp(Deadline deadline) throws InterruptedException {
+        while (down && !deadline.hasPassed()) {
+            wait(Math.max(1, deadline.remainingMillis()));
+        }
+        return !down;
+    }
+
+    /** Runs until it is interrupted. */
+    Void probeWhileInDoubt() throws InterruptedException {
+        while (true) {
+            awaitDoubt();
+            Future<?> attempt = executor.submit(this::probeOnce);
+            Deadline patience = Deadline.afterMillis(PROBE_PATIENCE_MILLIS);
+            do {
+                TimeUnit.MILLISECONDS.sleep(PROBE_INTERVAL_MILLIS);
+            } while (!attempt.isDone() && !patience.hasPassed());
+        }
+    }
+
+    private synchronized void awaitDoubt() throws InterruptedException {
+        publish();
+        while (!health.isInDoubt()) {
+            wait();
+        }
+    }
+
+    private void probeOnce() {
+        try {
+            probe.run();
+            answered();
+        } catch (AttemptFailure failure) {
+            failed(failure);
+        }
+    }
+
+    private synchronized void publish() {
+        if (down == health.isDown(System.nanoTime())) {
+            return;
+        }
+        down = !down;
+        if (down) {
+            LOG.warn("The object store is down: {}", lastFailure);
+            onOutage.run();
+        } else {
+            LOG.info("The object store is back");
+        }
+        notifyAll();
+    }
+}

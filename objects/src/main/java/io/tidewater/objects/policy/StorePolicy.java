@@ -1,0 +1,255 @@
+package io.tidewater.objects.policy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.objects.policy.AttemptFailure.Kind;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.objects.ObjectStore.Priority;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one policy for every request to a store. A request is a function that makes one attempt, and throws {@link
+ * AttemptFailure} unless the store gave a definite answer. Each attempt runs on a virtual thread of its own, where an
+ * interrupt closes the socket, so no caller waits past its deadline.
+ */
+public final class StorePolicy implements AutoCloseable {
+    private static final long FIRST_BACKOFF_MILLIS = 40;
+    private static final long MAX_BACKOFF_MILLIS = 2_000;
+    private static final long STALL_MILLIS = 1_000;
+    private static final long PATIENT_BYTES_PER_MILLI = 1_000;
+    private static final int SMALL_READ_BYTES = 512 << 10;
+    /** Long enough for one more probe, so that a read never fails on news that is already out of date. */
+    private static final long RECOVERY_GRACE_MILLIS = 400;
+
+    private static final long RESUME_SPREAD_MILLIS = 250;
+    private static final long RETRY_HINT_MILLIS = 1_000;
+
+    public enum Mode {
+        /** Retried and hedged. It fails quickly while the store is known to be down. */
+        READ,
+        /** Retried, so it must be safe to apply twice. It waits out an outage. */
+        WRITE,
+        /** Sent at most once. */
+        ONCE
+    }
+
+    /** What is asked, in words for an error message, and roughly how many bytes it moves. */
+    public record Request<T>(Mode mode, String description, long sizeBytes, Supplier<T> attempt) {}
+
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Hedging smallReads = new Hedging();
+    private final Hedging largeReads = new Hedging();
+    private final Map<Kind, LongAdder> failures = new EnumMap<>(Kind.class);
+    private final long attemptTimeoutMillis;
+    private final RequestGate gate;
+    private final HealthMonitor health;
+    private final LongAdder attempts;
+    private final LongAdder hedges;
+
+    /** {@code labels} ends the name of each metric, and may be empty. */
+    public StorePolicy(int maxRequests, long attemptTimeoutMillis, Runnable probe, Metrics metrics, String labels) {
+        this.attemptTimeoutMillis = attemptTimeoutMillis;
+        gate = new RequestGate(new RequestWindow(maxRequests, System.nanoTime()));
+        health = new HealthMonitor(probe, () -> gate.adjust(RequestWindow::collapse), executor);
+        attempts = metrics.counter("store_requests_total" + labels, "Requests sent to the store, with retries");
+        hedges = metrics.counter("store_hedged_reads_total" + labels, "Second copies sent of slow reads");
+        for (Kind kind : Kind.values()) {
+            String name = kind.name().toLowerCase(Locale.ROOT);
+            failures.put(
+                    kind,
+                    metrics.counter("store_requests_" + name + "_total" + labels, "Requests that failed as: " + name));
+        }
+        metrics.gauge("store_down" + labels, "1 while the store is known to be down", () -> isKnownDown() ? 1 : 0);
+        metrics.gauge("store_window" + labels, "Requests that may be in flight now", gate::windowSize);
+        metrics.gauge("store_requests_in_flight" + labels, "Requests in flight", gate::inFlight);
+        metrics.gauge("store_requests_waiting" + labels, "Requests waiting for a slot", gate::waiting);
+        executor.submit(health::probeWhileInDoubt);
+    }
+
+    public boolean isKnownDown() {
+        return health.isDown();
+    }
+
+    /** Blocks for a definite answer, or fails with UNAVAILABLE. */
+    public <T> T perform(Request<T> request, Priority priority, Deadline deadline) {
+        try {
+            return retry(request, priority, deadline);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw unavailable(request, "the request was cancelled", e);
+        } catch (RejectedExecutionException e) {
+            throw unavailable(request, "this node is stopping", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        // Writers that wait out an outage wake, and find the executor stopped.
+        health.answered();
+    }
+
+    private <T> T retry(Request<T> request, Priority priority, Deadline deadline) throws InterruptedException {
+        long timeoutMillis = request.mode() == Mode.ONCE
+                ? deadline.remainingMillis()
+                : attemptTimeoutMillis + request.sizeBytes() / PATIENT_BYTES_PER_MILLI;
+        AttemptFailure last = null;
+        for (long backoffMillis = FIRST_BACKOFF_MILLIS;
+                !deadline.hasPassed();
+                backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS)) {
+            awaitStore(request, deadline);
+            if (!gate.enter(priority, deadline)) {
+                throw unavailable(request, "too many requests are waiting for it", last);
+            }
+            try {
+                return attempt(request, priority, deadline, timeoutMillis);
+            } catch (AttemptFailure failure) {
+                last = failure;
+            } finally {
+                gate.leave();
+            }
+            if (request.mode() == Mode.ONCE || last.kind() == Kind.REFUSED) {
+                break;
+            }
+            if (last.kind() == Kind.TIMED_OUT) {
+                // A store that is merely slow must get the time that it needs in the end.
+                timeoutMillis *= 2;
+            }
+            if (!health.isDown()) {
+                pause(backoffMillis, deadline);
+            }
+        }
+        throw unavailable(request, last == null ? "no time was left" : String.valueOf(last.getMessage()), last);
+    }
+
+    private void awaitStore(Request<?> request, Deadline deadline) throws InterruptedException {
+        if (!health.isDown()) {
+            return;
+        }
+        boolean patient = request.mode() == Mode.WRITE;
+        if (!health.awaitUp(patient ? deadline : deadline.atMostMillis(RECOVERY_GRACE_MILLIS))) {
+            throw unavailable(request, "it is down: " + health.lastFailure(), null);
+        }
+        if (patient) {
+            pause(RESUME_SPREAD_MILLIS, deadline);
+        }
+    }
+
+    /** One attempt and, for a slow read, a second copy of it. The first answer wins. */
+    private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        Deadline deadline = callers.atMostMillis(timeoutMillis);
+        boolean read = request.mode() == Mode.READ;
+        Hedging hedging = request.sizeBytes() <= SMALL_READ_BYTES ? smallReads : largeReads;
+        CompletionService<T> finished = new ExecutorCompletionService<>(executor);
+        List<Future<T>> sent = new ArrayList<>();
+        boolean hedged = false;
+        try {
+            sent.add(send(request, finished));
+            Future<T> first = null;
+            if (read && hedging.delayMillis() < STALL_MILLIS) {
+                first = poll(finished, deadline.atMostMillis(hedging.delayMillis()));
+                hedged = first == null && !deadline.hasPassed() && hedging.trySpend() && gate.tryEnter(priority);
+                if (hedged) {
+                    hedges.increment();
+                    sent.add(send(request, finished));
+                }
+            }
+            T answer = firstAnswer(first, finished, sent.size(), deadline, read);
+            if (read) {
+                hedging.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            }
+            health.answered();
+            gate.adjust(RequestWindow::succeeded);
+            return answer;
+        } catch (AttemptFailure failure) {
+            // A caller's short deadline says nothing about the store.
+            if (failure.kind() != Kind.TIMED_OUT || !callers.hasPassed()) {
+                note(failure);
+            }
+            throw failure;
+        } finally {
+            sent.forEach(copy -> copy.cancel(true));
+            if (hedged) {
+                gate.leave();
+            }
+        }
+    }
+
+    private <T> Future<T> send(Request<T> request, CompletionService<T> finished) {
+        attempts.increment();
+        return finished.submit(request.attempt()::get);
+    }
+
+    private <T> T firstAnswer(
+            @Nullable Future<T> alreadyFinished,
+            CompletionService<T> finished,
+            int copies,
+            Deadline deadline,
+            boolean endsInOutage)
+            throws InterruptedException {
+        Future<T> next = alreadyFinished;
+        for (int left = copies; ; left--, next = null) {
+            while (next == null) {
+                next = poll(finished, deadline.atMostMillis(STALL_MILLIS));
+                if (next == null) {
+                    health.stalled();
+                    if (deadline.hasPassed() || (endsInOutage && health.isDown())) {
+                        throw new AttemptFailure(Kind.TIMED_OUT, "it did not answer in time", null);
+                    }
+                }
+            }
+            try {
+                return next.get();
+            } catch (ExecutionException e) {
+                if (left == 1) {
+                    throw e.getCause() instanceof RuntimeException failure ? failure : TidewaterException.from(e);
+                }
+            }
+        }
+    }
+
+    private void note(AttemptFailure failure) {
+        Objects.requireNonNull(failures.get(failure.kind())).increment();
+        health.failed(failure);
+        if (failure.kind() == Kind.THROTTLED || failure.kind() == Kind.TIMED_OUT) {
+            gate.adjust(window -> window.pushedBack(System.nanoTime()));
+        }
+    }
+
+    private static <T> @Nullable Future<T> poll(CompletionService<T> finished, Deadline deadline)
+            throws InterruptedException {
+        return finished.poll(deadline.remainingMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static void pause(long atMostMillis, Deadline deadline) throws InterruptedException {
+        long millis = ThreadLocalRandom.current().nextLong(atMostMillis / 4, atMostMillis);
+        TimeUnit.MILLISECONDS.sleep(Math.min(millis, deadline.remainingMillis()));
+    }
+
+    private static TidewaterException unavailable(Request<?> request, String reason, @Nullable Throwable cause) {
+        String message = "The object store could not %s: %s".formatted(request.description(), reason);
+        return new TidewaterException(
+                Problem.of(ErrorCode.UNAVAILABLE, message).withRetryAfterMillis(RETRY_HINT_MILLIS), cause);
+    }
+}

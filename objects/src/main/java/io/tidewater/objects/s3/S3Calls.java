@@ -1,0 +1,234 @@
+package io.tidewater.objects.s3;
+
+import io.tidewater.objects.policy.AttemptFailure;
+import io.tidewater.objects.policy.AttemptFailure.Kind;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore.Entry;
+import io.tidewater.spi.objects.ObjectStore.Versioned;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+
+/** Single attempts at S3's calls. Each returns a definite answer, or throws {@link AttemptFailure}. */
+final class S3Calls implements AutoCloseable {
+    private static final String PROBE_KEY = "probe-for-a-key-that-is-never-written";
+    private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(60);
+    private static final int CONNECTIONS_FOR_PROBES = 64;
+    private static final Set<String> PASSING_CLIENT_ERRORS =
+            Set.of("RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "OperationAborted");
+    private static final Set<String> CONDITION_UNMET =
+            Set.of("PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey");
+
+    private final S3Client s3;
+    private final String bucket;
+    private final String prefix;
+
+    /** Everything is given outright, so the SDK reads no profile and asks no metadata service. */
+    S3Calls(URI endpoint, Settings settings) {
+        bucket = settings.get(StoreSettings.BUCKET);
+        prefix = settings.get(StoreSettings.PREFIX);
+        s3 = S3Client.builder()
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                .region(Region.of(settings.get(StoreSettings.REGION)))
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
+                        settings.get(StoreSettings.ACCESS_KEY), settings.get(StoreSettings.SECRET_KEY))))
+                .defaultsMode(DefaultsMode.LEGACY)
+                // Over HTTP the signature covers a body, and over HTTPS the connection does.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(service -> service.expectContinueEnabled(false))
+                .overrideConfiguration(overrides -> overrides
+                        .defaultProfileFile(ProfileFile.aggregator().build())
+                        // A conditional PUT that the SDK repeats gets 412 from its own first attempt.
+                        .retryStrategy(AwsRetryStrategy.doNotRetry()))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .maxConnections(settings.get(StoreSettings.MAX_REQUESTS) + CONNECTIONS_FOR_PROBES)
+                        .socketTimeout(SOCKET_TIMEOUT)
+                        .connectionMaxIdleTime(Duration.ofSeconds(20))
+                        .expectContinueEnabled(false)
+                        .proxyConfiguration(ProxyConfiguration.builder()
+                                .useEnvironmentVariableValues(false)
+                                .build()))
+                .build();
+    }
+
+    String locationOf(String key) {
+        return "s3://" + bucket + "/" + prefix + key;
+    }
+
+    void probe() {
+        get(PROBE_KEY, null);
+    }
+
+    /** With a null {@code range}, the whole object. A range past the end has no bytes. */
+    Optional<Versioned> get(String key, @Nullable String range) {
+        return unless(Set.of("NoSuchKey"), () -> {
+            try {
+                return s3.getObject(
+                        request -> request.bucket(bucket).key(prefix + key).range(range), (head, body) -> {
+                            if (head.contentLength() == null) {
+                                return new Versioned(body.readAllBytes(), head.eTag());
+                            }
+                            byte[] bytes = new byte[Math.toIntExact(head.contentLength())];
+                            if (body.readNBytes(bytes, 0, bytes.length) != bytes.length) {
+                                throw new IOException("The reply was cut short");
+                            }
+                            return new Versioned(bytes, head.eTag());
+                        });
+            } catch (AwsServiceException e) {
+                if (codeOf(e).equals("InvalidRange")) {
+                    return new Versioned(new byte[0], "");
+                }
+                throw e;
+            }
+        });
+    }
+
+    String put(String key, RequestBody body) {
+        return call(() -> s3.putObject(request -> request.bucket(bucket).key(prefix + key), body)
+                .eTag());
+    }
+
+    Optional<String> putIf(String key, RequestBody body, @Nullable String etag) {
+        return unless(
+                CONDITION_UNMET,
+                () -> s3.putObject(
+                                request -> request.bucket(bucket)
+                                        .key(prefix + key)
+                                        .ifMatch(etag)
+                                        .ifNoneMatch(etag == null ? "*" : null),
+                                body)
+                        .eTag());
+    }
+
+    List<Entry> list(String keyPrefix, String startAfter) {
+        // S3 may give an empty page that is not the last, so this reads on to the first page with keys.
+        return call(() -> s3
+                .listObjectsV2Paginator(request -> request.bucket(bucket)
+                        .prefix(prefix + keyPrefix)
+                        .startAfter(startAfter.isEmpty() ? null : prefix + startAfter))
+                .stream()
+                .filter(page -> !page.contents().isEmpty())
+                .findFirst()
+                .map(page -> page.contents().stream()
+                        .map(object -> new Entry(
+                                object.key().substring(prefix.length()), object.size(), object.lastModified()))
+                        .toList())
+                .orElse(List.of()));
+    }
+
+    /** Returns how many keys are now absent, which is all of them. */
+    int delete(List<String> keys) {
+        List<ObjectIdentifier> objects = keys.stream()
+                .map(key -> ObjectIdentifier.builder().key(prefix + key).build())
+                .toList();
+        var errors = call(() -> s3.deleteObjects(request -> request.bucket(bucket)
+                        .delete(delete -> delete.objects(objects).quiet(true)))
+                .errors());
+        if (!errors.isEmpty()) {
+            throw new AttemptFailure(Kind.BROKEN, errors.getFirst().toString(), null);
+        }
+        return keys.size();
+    }
+
+    String beginUpload(String key) {
+        return call(
+                () -> s3.createMultipartUpload(request -> request.bucket(bucket).key(prefix + key))
+                        .uploadId());
+    }
+
+    /** This and the calls below are empty if the store no longer knows the upload. */
+    Optional<CompletedPart> uploadPart(String key, String uploadId, int number, RequestBody body) {
+        return ofUpload(() -> s3.uploadPart(
+                        request -> request.bucket(bucket)
+                                .key(prefix + key)
+                                .uploadId(uploadId)
+                                .partNumber(number),
+                        body))
+                .map(reply -> CompletedPart.builder()
+                        .partNumber(number)
+                        .eTag(reply.eTag())
+                        .build());
+    }
+
+    Optional<?> completeUpload(String key, String uploadId, List<CompletedPart> parts) {
+        return ofUpload(() -> s3.completeMultipartUpload(request -> request.bucket(bucket)
+                .key(prefix + key)
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts))));
+    }
+
+    Optional<?> abortUpload(String key, String uploadId) {
+        return ofUpload(() -> s3.abortMultipartUpload(
+                request -> request.bucket(bucket).key(prefix + key).uploadId(uploadId)));
+    }
+
+    @Override
+    public void close() {
+        s3.close();
+    }
+
+    private static <T> Optional<T> ofUpload(Supplier<T> request) {
+        return unless(Set.of("NoSuchUpload"), request);
+    }
+
+    private static <T> T call(Supplier<T> request) {
+        return unless(Set.of(), request).orElseThrow();
+    }
+
+    /** Empty for these error codes. A status alone proves nothing: a missing bucket or a proxy gives 404 too. */
+    private static <T> Optional<T> unless(Set<String> codes, Supplier<T> request) {
+        try {
+            return Optional.of(request.get());
+        } catch (AwsServiceException e) {
+            if (codes.contains(codeOf(e))) {
+                return Optional.empty();
+            }
+            String detail =
+                    e.awsErrorDetails() == null ? "" : e.awsErrorDetails().errorMessage();
+            throw new AttemptFailure(kindOf(e), "%d %s: %s".formatted(e.statusCode(), codeOf(e), detail), e);
+        } catch (SdkException | IllegalStateException e) {
+            // The HTTP client throws IllegalStateException when its pool was closed or a lease was cancelled.
+            throw new AttemptFailure(
+                    Kind.BROKEN, Objects.requireNonNullElse(e.getCause(), e).toString(), e);
+        }
+    }
+
+    private static Kind kindOf(AwsServiceException error) {
+        int status = error.statusCode();
+        if (status == 503 || status == 429) {
+            return Kind.THROTTLED;
+        }
+        boolean lasting = status >= 300 && status < 500 && !PASSING_CLIENT_ERRORS.contains(codeOf(error));
+        return lasting || status == 501 ? Kind.REFUSED : Kind.BROKEN;
+    }
+
+    private static String codeOf(AwsServiceException error) {
+        return error.awsErrorDetails() == null
+                ? ""
+                : Objects.requireNonNullElse(error.awsErrorDetails().errorCode(), "");
+    }
+}

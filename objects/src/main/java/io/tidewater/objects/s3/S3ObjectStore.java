@@ -1,0 +1,119 @@
+package io.tidewater.objects.s3;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.objects.policy.StorePolicy;
+import io.tidewater.objects.policy.StorePolicy.Mode;
+import io.tidewater.objects.policy.StorePolicy.Request;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.core.sync.RequestBody;
+
+/** One endpoint's calls under its policy, at one priority. */
+record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, LongAdder bytesWritten, Priority priority)
+        implements ObjectStore {
+    private static final Logger LOG = LoggerFactory.getLogger(S3ObjectStore.class);
+    private static final int MAX_KEYS_IN_DELETE = 1_000;
+
+    @Override
+    public ObjectStore at(Priority other) {
+        return new S3ObjectStore(calls, policy, bytesRead, bytesWritten, other);
+    }
+
+    @Override
+    public Optional<Versioned> get(String key, Deadline deadline) {
+        return read(key, null, 0, deadline);
+    }
+
+    @Override
+    public byte[] getRange(String key, long offset, int length, Deadline deadline) {
+        // HTTP has no empty range, and the answer must still say whether the key exists.
+        String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
+        byte[] bytes = read(key, range, length, deadline)
+                .orElseThrow(() -> new TidewaterException(ErrorCode.NOT_FOUND, "There is no object " + locationOf(key)))
+                .bytes();
+        return length == 0 ? new byte[0] : bytes;
+    }
+
+    @Override
+    public void put(String key, byte[] bytes, Deadline deadline) {
+        perform(Mode.WRITE, "write " + key, bytes.length, () -> calls.put(key, bodyOf(bytes)), deadline);
+        bytesWritten.add(bytes.length);
+    }
+
+    @Override
+    public void putFile(String key, Path file, Deadline deadline) {
+        try {
+            long sizeBytes = Files.size(file);
+            new FileUpload(calls, policy, priority, key, file, sizeBytes, deadline).run();
+            bytesWritten.add(sizeBytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline) {
+        try {
+            bytesWritten.add(bytes.length);
+            return perform(
+                    Mode.ONCE, "replace " + key, bytes.length, () -> calls.putIf(key, bodyOf(bytes), etag), deadline);
+        } catch (TidewaterException e) {
+            LOG.info("The outcome is unknown. {}", e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public List<Entry> list(String prefix, String startAfter, Deadline deadline) {
+        return perform(Mode.READ, "list " + prefix, 0, () -> calls.list(prefix, startAfter), deadline);
+    }
+
+    @Override
+    public void delete(Collection<String> keys, Deadline deadline) {
+        keys.stream()
+                .gather(Gatherers.windowFixed(MAX_KEYS_IN_DELETE))
+                .forEach(group -> perform(
+                        Mode.WRITE, "delete " + group.size() + " objects", 0, () -> calls.delete(group), deadline));
+    }
+
+    @Override
+    public String locationOf(String key) {
+        return calls.locationOf(key);
+    }
+
+    @Override
+    public boolean isKnownDown() {
+        return policy.isKnownDown();
+    }
+
+    private Optional<Versioned> read(String key, @Nullable String range, int sizeBytes, Deadline deadline) {
+        Optional<Versioned> found = perform(Mode.READ, "read " + key, sizeBytes, () -> calls.get(key, range), deadline);
+        found.ifPresent(object -> bytesRead.add(object.bytes().length));
+        return found;
+    }
+
+    private <T> T perform(Mode mode, String description, long sizeBytes, Supplier<T> attempt, Deadline deadline) {
+        return policy.perform(new Request<>(mode, description, sizeBytes, attempt), priority, deadline);
+    }
+
+    /** Unlike {@link RequestBody#fromBytes}, it makes no copy. */
+    private static RequestBody bodyOf(byte[] bytes) {
+        return RequestBody.fromContentProvider(
+                () -> new ByteArrayInputStream(bytes), bytes.length, "application/octet-stream");
+    }
+}

@@ -1,0 +1,50 @@
+package io.tidewater.objects.s3;
+
+import io.tidewater.spi.node.Setting;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.List;
+
+/** Where the object store is, and how hard it may be driven. */
+public final class StoreSettings {
+    public static final Setting<List<URI>> URL = new Setting<>(
+            "store.url",
+            "",
+            "The S3 endpoint, such as https://s3.us-east-1.amazonaws.com. Several stand-in stores, separated by commas,"
+                    + " share the keys by hash; that list can never change.",
+            text -> text.isEmpty()
+                    ? List.of()
+                    : Arrays.stream(text.split(",", -1))
+                            .map(StoreSettings::endpoint)
+                            .toList());
+    public static final Setting<String> BUCKET =
+            Setting.text("store.bucket", "tidewater", "The bucket. It must exist.");
+    public static final Setting<String> PREFIX = new Setting<>(
+            "store.prefix",
+            "",
+            "A folder in the bucket that holds all of this cluster's objects.",
+            text -> text.isEmpty() || text.endsWith("/") ? text : text + "/");
+    public static final Setting<String> REGION =
+            Setting.text("store.region", "us-east-1", "The region that requests are signed for.");
+    public static final Setting<String> ACCESS_KEY = Setting.text("store.access_key", "", "The store's access key.");
+    public static final Setting<String> SECRET_KEY = Setting.text("store.secret_key", "", "The store's secret key.");
+    public static final Setting<Integer> MAX_REQUESTS = Setting.count(
+            "store.max_requests", 64, "The most requests that a node has in flight. Throttling lowers it for a time.");
+    public static final Setting<Long> ATTEMPT_TIMEOUT = Setting.millis(
+            "store.attempt_timeout",
+            "5s",
+            "How long a first attempt may take, plus a second for each MB. It doubles after each timeout.");
+
+    public static final List<Setting<?>> ALL =
+            List.of(URL, BUCKET, PREFIX, REGION, ACCESS_KEY, SECRET_KEY, MAX_REQUESTS, ATTEMPT_TIMEOUT);
+
+    private StoreSettings() {}
+
+    private static URI endpoint(String text) {
+        URI url = URI.create(text.strip());
+        if (url.getHost() == null || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
+            throw new IllegalArgumentException("expected a URL that starts with http:// or https://");
+        }
+        return url;
+    }
+}

@@ -1,0 +1,283 @@
+package io.tidewater.objects.cache;
+
+import static io.tidewater.objects.cache.CachedObject.BLOCK_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.FileCache.Lease;
+import io.tidewater.spi.objects.FileCache.Piece;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskCacheTest {
+    private static final int MIB = 1 << 20;
+
+    @TempDir
+    Path directory;
+
+    private final AtomicLong servedBytes = new AtomicLong();
+    private final AtomicLong freeDiskBytes = new AtomicLong(1L << 40);
+    private final Metrics metrics = new Metrics();
+    private final MemoryObjectStore store = new MemoryObjectStore() {
+        @Override
+        public byte[] getRange(String key, long offset, int length, Deadline deadline) {
+            byte[] bytes = super.getRange(key, offset, length, deadline);
+            servedBytes.addAndGet(bytes.length);
+            return bytes;
+        }
+    };
+    private DiskCache cache;
+
+    @AfterEach
+    void close() {
+        cache.close();
+    }
+
+    @Test
+    void fetchesOnlyMissingBlocksAndEachOnce() throws Exception {
+        start("64MiB");
+        byte[] content = object("a", 9 * MIB + 5);
+        try (Lease lease = cache.open("a", content.length, List.of(new Piece(content.length - 3, 3)), soon())) {
+            assertThat(lease.fetchedBytes()).isEqualTo(5);
+            assertThat(Files.readAllBytes(lease.path()))
+                    .hasSize(content.length)
+                    .endsWith(Arrays.copyOfRange(content, content.length - 3, content.length));
+        }
+        inParallel(16, _ -> read("a", content));
+        assertThat(servedBytes).hasValue(content.length);
+        assertThat(read("a", content)).isZero();
+        assertThat(read("empty", object("empty", 0))).isZero();
+    }
+
+    @Test
+    void evictsTheLeastRecentlyUsedButNeverALeasedFile() throws IOException {
+        start("3MiB");
+        byte[] a = object("a", MIB);
+        byte[] b = object("b", MIB);
+        byte[] c = object("c", MIB);
+        try (Lease held = cache.open("a", MIB, soon())) {
+            read("b", b);
+            read("c", c);
+            read("b", b);
+            read("d", object("d", MIB));
+            assertThat(held.path()).hasBinaryContent(a);
+            assertThat(read("b", b)).isZero();
+            assertThat(read("c", c)).isEqualTo(MIB);
+            object("large", 3 * MIB);
+            assertFails(ErrorCode.OVERLOADED, () -> cache.open("large", 3 * MIB, soon()));
+        }
+        assertThat(bytesOnDisk()).isLessThanOrEqualTo(3 * MIB);
+    }
+
+    @Test
+    void survivesRestartAndRefetchesOnlyDamagedBlocks() throws IOException {
+        start("64MiB");
+        byte[] content = object("a", MIB);
+        Path path = pathOf("a", content);
+        Path leftover = Files.writeString(cache.scratchFile(), "half written");
+        flipByte(path, 3L * BLOCK_BYTES);
+        cache.close();
+        start("64MiB");
+        assertThat(read("a", content)).isEqualTo(BLOCK_BYTES);
+        assertThat(leftover).doesNotExist();
+    }
+
+    @Test
+    void noticesFilesThatChangeWhileItRuns() throws IOException {
+        start("64MiB");
+        byte[] content = object("a", MIB);
+        Path path = pathOf("a", content);
+        flipByte(path, 0);
+        Files.setLastModifiedTime(path, FileTime.fromMillis(1));
+        assertThat(read("a", content)).isEqualTo(BLOCK_BYTES);
+        Files.delete(path);
+        assertThat(read("a", content)).isEqualTo(MIB);
+        assertThat(metrics.all().get("cache_bytes").value().getAsDouble()).isEqualTo(MIB);
+    }
+
+    @Test
+    void findsSilentDamageOnceTrustHasAged() throws Exception {
+        start(Map.of("cache.verify_interval", "1ms"));
+        byte[] content = object("a", MIB);
+        Path path = pathOf("a", content);
+        FileTime written = Files.getLastModifiedTime(path);
+        flipByte(path, MIB - 1);
+        Files.setLastModifiedTime(path, written);
+        Thread.sleep(5);
+        assertThat(read("a", content)).isEqualTo(BLOCK_BYTES);
+    }
+
+    @Test
+    void adoptedFilesAreReadWhileTheStoreIsDownAndGoWhenForgotten() throws IOException {
+        start("64MiB");
+        byte[] content = object("a", MIB + 1);
+        cache.adopt("a", Files.write(cache.scratchFile(), content));
+        store.setDown(true);
+        try (Lease lease = cache.open("a", content.length, soon())) {
+            cache.forget("a", content.length);
+            assertThat(lease.path()).hasBinaryContent(content);
+        }
+        assertFails(ErrorCode.UNAVAILABLE, () -> read("a", content));
+        assertThat(bytesOnDisk()).isZero();
+        store.setDown(false);
+        assertThat(read("a", content)).isEqualTo(content.length);
+    }
+
+    @Test
+    void fullDiskRefusesAndClearsByItself() throws IOException {
+        start("64MiB");
+        byte[] content = object("b", MIB);
+        read("a", object("a", MIB));
+        freeDiskBytes.set(0);
+        assertFails(ErrorCode.OVERLOADED, () -> read("b", content));
+        Path sealed = Files.write(cache.scratchFile(), content);
+        cache.adopt("b", sealed);
+        assertThat(sealed).doesNotExist();
+        assertThat(bytesOnDisk()).isZero();
+        freeDiskBytes.set(1L << 40);
+        assertThat(read("b", content)).isEqualTo(MIB);
+    }
+
+    @Test
+    void readsThatFailInAnOutageEvictNothing() throws IOException {
+        start("1MiB");
+        byte[] recent = object("recent", MIB);
+        read("recent", recent);
+        store.setDown(true);
+        assertFails(ErrorCode.UNAVAILABLE, () -> cache.open("old", MIB, soon()));
+        assertThat(read("recent", recent)).isZero();
+    }
+
+    @Test
+    void missingAndShortObjectsAreErrors() {
+        start("64MiB");
+        object("short", 10);
+        assertFails(ErrorCode.NOT_FOUND, () -> cache.open("absent", 10, soon()));
+        assertFails(ErrorCode.INTERNAL, () -> cache.open("short", 11, soon()));
+    }
+
+    @Test
+    void randomPiecesAreRightUnderConstantEviction() throws Exception {
+        start("12MiB");
+        List<byte[]> contents = IntStream.range(0, 40)
+                .mapToObj(index -> object("k" + index, MIB + index))
+                .toList();
+        inParallel(8, seed -> {
+            Random random = new Random(seed);
+            for (int round = 0; round < 400; round++) {
+                int index = random.nextInt(contents.size());
+                byte[] content = contents.get(index);
+                int offset = random.nextInt(content.length);
+                byte[] piece = new byte[random.nextInt(content.length - offset + 1)];
+                try (Lease lease = cache.open(
+                                "k" + index, content.length, List.of(new Piece(offset, piece.length)), soon());
+                        RandomAccessFile file =
+                                new RandomAccessFile(lease.path().toFile(), "r")) {
+                    file.seek(offset);
+                    file.readFully(piece);
+                }
+                assertThat(Arrays.mismatch(piece, Arrays.copyOfRange(content, offset, offset + piece.length)))
+                        .isEqualTo(-1);
+                assertThat(metrics.all().get("cache_bytes").value().getAsDouble())
+                        .isBetween(0.0, 12.0 * MIB);
+            }
+        });
+    }
+
+    private interface Task {
+        void run(int index) throws IOException;
+    }
+
+    private static void inParallel(int count, Task task) throws Exception {
+        try (var threads = Executors.newFixedThreadPool(count)) {
+            List<Callable<Void>> tasks = IntStream.range(0, count)
+                    .<Callable<Void>>mapToObj(index -> () -> {
+                        task.run(index);
+                        return null;
+                    })
+                    .toList();
+            for (var result : threads.invokeAll(tasks)) {
+                result.get();
+            }
+        }
+    }
+
+    private void start(String maxBytes) {
+        start(Map.of("cache.max_bytes", maxBytes));
+    }
+
+    private void start(Map<String, String> settings) {
+        NodeContext context = new NodeContext("n1", 1, directory, 2, 1L << 30, new Settings(settings), metrics, null);
+        cache = DiskCache.open(context, store, freeDiskBytes::get);
+    }
+
+    private byte[] object(String key, int sizeBytes) {
+        byte[] content = new byte[sizeBytes];
+        new Random(key.hashCode()).nextBytes(content);
+        store.put(key, content, soon());
+        return content;
+    }
+
+    /** Checks the whole copy, and returns what had to be fetched. */
+    private long read(String key, byte[] expected) throws IOException {
+        try (Lease lease = cache.open(key, expected.length, soon())) {
+            assertThat(Arrays.mismatch(Files.readAllBytes(lease.path()), expected))
+                    .isEqualTo(-1);
+            return lease.fetchedBytes();
+        }
+    }
+
+    private Path pathOf(String key, byte[] content) {
+        try (Lease lease = cache.open(key, content.length, soon())) {
+            return lease.path();
+        }
+    }
+
+    private long bytesOnDisk() throws IOException {
+        try (Stream<Path> files = Files.list(directory.resolve("cache/v1"))) {
+            return files.mapToLong(file -> file.toFile().length()).sum();
+        }
+    }
+
+    private static void flipByte(Path path, long offset) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            file.seek(offset);
+            int old = file.read();
+            file.seek(offset);
+            file.write(~old);
+        }
+    }
+
+    private static void assertFails(ErrorCode code, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(30_000);
+    }
+}

@@ -1,0 +1,141 @@
+package io.tidewater.objects.policy;
+
+import static io.tidewater.spi.objects.ObjectStore.Priority.BACKGROUND;
+import static io.tidewater.spi.objects.ObjectStore.Priority.BACKLOG;
+import static io.tidewater.spi.objects.ObjectStore.Priority.URGENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.objects.policy.StorePolicy.Mode;
+import io.tidewater.objects.policy.StorePolicy.Request;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.objects.ObjectStore.Priority;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class StorePolicyTest {
+    private static final long SECOND = 1_000_000_000L;
+    private static final Deadline NEVER = Deadline.afterMillis(Long.MAX_VALUE);
+
+    @Test
+    void storeIsDownOnlyAfterFailuresThatLast() {
+        StoreHealth health = new StoreHealth();
+        IntStream.range(0, 100).forEach(_ -> health.failed(0));
+        assertThat(health.isDown(SECOND / 2)).isFalse();
+        assertThat(health.isDown(SECOND)).isTrue();
+        health.answered();
+        assertThat(health.isDown(100 * SECOND)).isFalse();
+        health.stalled(100 * SECOND);
+        assertThat(health.isDown(102 * SECOND)).isFalse();
+        assertThat(health.isDown(104 * SECOND)).isTrue();
+    }
+
+    @Test
+    void windowShrinksOnceForABurstAndGrowsBack() {
+        RequestWindow window = new RequestWindow(100, 0);
+        IntStream.range(0, 50).forEach(_ -> window.pushedBack(0));
+        assertThat(window.size()).isEqualTo(70);
+        IntStream.range(1, 50).forEach(second -> window.pushedBack(second * SECOND));
+        assertThat(window.size()).isEqualTo(8);
+        assertThat(window.admits(BACKGROUND, 4)).isFalse();
+        assertThat(window.admits(BACKLOG, 6)).isFalse();
+        assertThat(window.admits(URGENT, 7)).isTrue();
+        IntStream.range(0, 1_000).forEach(_ -> window.succeeded());
+        assertThat(window.size()).isEqualTo(100);
+    }
+
+    @Test
+    void higherPrioritiesPassThoseWhoCameFirst() throws InterruptedException {
+        RequestGate gate = new RequestGate(new RequestWindow(1, 0));
+        List<Priority> order = new CopyOnWriteArrayList<>();
+        assertThat(gate.tryEnter(URGENT)).isTrue();
+        assertThat(gate.enter(URGENT, Deadline.afterMillis(1))).isFalse();
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Priority priority : List.of(BACKGROUND, BACKLOG, URGENT)) {
+                int before = gate.waiting();
+                threads.submit(() -> {
+                    gate.enter(priority, NEVER);
+                    order.add(priority);
+                    gate.leave();
+                    return null;
+                });
+                while (gate.waiting() == before) {
+                    Thread.sleep(1);
+                }
+            }
+            gate.leave();
+        }
+        assertThat(order).containsExactly(URGENT, BACKLOG, BACKGROUND);
+        assertThat(gate.inFlight()).isZero();
+    }
+
+    @Test
+    void hedgesStayWithinATenthOfReads() {
+        Hedging hedging = new Hedging();
+        int hedges = 0;
+        for (int read = 0; read < 1_000; read++) {
+            hedges += hedging.trySpend() ? 1 : 0;
+            hedging.record(read % 100);
+        }
+        assertThat(hedges).isBetween(100, 110);
+        assertThat(hedging.delayMillis()).isBetween(90L, 96L);
+    }
+
+    @Test
+    void hedgeAnswersForAStuckReadWhichIsThenCancelled() throws InterruptedException {
+        AtomicInteger attempts = new AtomicInteger();
+        CountDownLatch cancelled = new CountDownLatch(1);
+        try (StorePolicy policy = new StorePolicy(8, 3_600_000, () -> {}, new Metrics(), "")) {
+            Request<String> read = new Request<>(
+                    Mode.READ, "read", 0, () -> attempts.incrementAndGet() == 1 ? hang(cancelled) : "second");
+            assertThat(policy.perform(read, URGENT, NEVER)).isEqualTo("second");
+            cancelled.await();
+        }
+    }
+
+    @Test
+    void silentStoreFailsReadsLongBeforeTheirDeadline() {
+        CountDownLatch unused = new CountDownLatch(0);
+        try (StorePolicy policy = new StorePolicy(8, 3_600_000, () -> hang(unused), new Metrics(), "")) {
+            assertThatThrownBy(() ->
+                            policy.perform(new Request<>(Mode.READ, "read", 0, () -> hang(unused)), URGENT, NEVER))
+                    .hasMessageContaining("it is down");
+        }
+    }
+
+    @Test
+    void stuckWriteIsRetriedUnlessItMayBeSentOnlyOnce() {
+        AtomicInteger attempts = new AtomicInteger();
+        CountDownLatch unused = new CountDownLatch(0);
+        try (StorePolicy policy = new StorePolicy(8, 200, () -> {}, new Metrics(), "")) {
+            Request<String> write = new Request<>(
+                    Mode.WRITE, "write", 0, () -> attempts.incrementAndGet() == 1 ? hang(unused) : "stored");
+            assertThat(policy.perform(write, URGENT, NEVER)).isEqualTo("stored");
+
+            attempts.set(0);
+            Request<String> once = new Request<>(Mode.ONCE, "replace", 0, () -> {
+                attempts.incrementAndGet();
+                throw new AttemptFailure(AttemptFailure.Kind.BROKEN, "dropped", null);
+            });
+            assertThatThrownBy(() -> policy.perform(once, URGENT, NEVER)).hasMessageContaining("dropped");
+            assertThat(attempts).hasValue(1);
+        }
+    }
+
+    private static String hang(CountDownLatch cancelled) {
+        try {
+            Thread.sleep(Long.MAX_VALUE);
+        } catch (InterruptedException _) {
+            cancelled.countDown();
+        }
+        throw new AttemptFailure(AttemptFailure.Kind.BROKEN, "cancelled", null);
+    }
+}

@@ -1,0 +1,199 @@
+package io.tidewater.objects.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.store.Faults;
+import io.tidewater.store.StoreServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StoreClientTest {
+    @TempDir
+    Path directory;
+
+    private final List<StoreClient> clients = new ArrayList<>();
+    private final Metrics metrics = new Metrics();
+    private StoreServer server;
+    private ObjectStore store;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = serve("store", 0);
+        store = connect(Map.of());
+    }
+
+    @AfterEach
+    void stop() {
+        clients.forEach(StoreClient::close);
+        server.close();
+    }
+
+    @Test
+    void readsWritesListsAndDeletesUnderItsPrefix() {
+        store.put("t/a", bytes("0123456789"), later());
+        store.put("t/b", new byte[0], later());
+        assertThat(store.get("t/b", later()).orElseThrow().bytes()).isEmpty();
+        assertThat(store.get("t/c", later())).isEmpty();
+        assertThat(store.getRange("t/a", 8, 5, later())).isEqualTo(bytes("89"));
+        assertThat(store.getRange("t/a", 10, 5, later())).isEmpty();
+        assertThatThrownBy(() -> store.getRange("t/c", 0, 1, later()))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.NOT_FOUND));
+        assertThat(store.locationOf("t/a")).isEqualTo("s3://tidewater/lake/t/a");
+        assertThat(keys(connect(Map.of("store.prefix", "")))).containsExactly("lake/t/a", "lake/t/b");
+        store.delete(List.of("t/a", "t/c"), later());
+        store.delete(List.of(), later());
+        assertThat(keys(store)).containsExactly("t/b");
+    }
+
+    @Test
+    void conditionalPutIsSentOnceAndItsLostReplyIsUnknown() {
+        String first = store.putIf("pointer", bytes("1"), null, later()).orElseThrow();
+        assertThat(store.putIf("pointer", bytes("x"), null, later())).isEmpty();
+        server.setFaults(Faults.parse("{\"lose_reply\": 1}"));
+        assertThat(store.putIf("pointer", bytes("2"), first, later())).isEmpty();
+        assertThat(metrics.all().get("store_requests_total").value().getAsDouble())
+                .isEqualTo(3);
+        server.setFaults(Faults.NONE);
+        assertThat(store.get("pointer", later()).orElseThrow().bytes()).isEqualTo(bytes("2"));
+    }
+
+    @Test
+    void wrongBucketOrKeyIsNeverTakenForAMissingObject() {
+        assertThatThrownBy(() -> connect(Map.of("store.bucket", "other")).get("a", later()))
+                .hasMessageContaining("NoSuchBucket");
+        assertThatThrownBy(() -> connect(Map.of("store.secret_key", "wrong")).get("a", later()))
+                .hasMessageContaining("SignatureDoesNotMatch");
+    }
+
+    @Test
+    void everyCallSucceedsThroughMixedFaults() throws IOException {
+        server.setFaults(
+                Faults.parse("{\"jitter_ms\": 10, \"throttle\": 0.2, \"lose_reply\": 0.1, \"apply_late\": 0.05}"));
+        List<String> read = IntStream.range(0, 100)
+                .mapToObj(Integer::toString)
+                .gather(Gatherers.mapConcurrent(20, key -> {
+                    store.put(key, bytes(key), later());
+                    return new String(store.get(key, later()).orElseThrow().bytes(), UTF_8);
+                }))
+                .toList();
+        assertThat(read)
+                .isEqualTo(IntStream.range(0, 100).mapToObj(Integer::toString).toList());
+        byte[] content = random(40 << 20);
+        store.putFile("large", Files.write(directory.resolve("large"), content), later());
+        assertThat(Arrays.mismatch(store.get("large", later()).orElseThrow().bytes(), content))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void outageFailsReadsHoldsWritesAndClearsWithoutTraffic() throws Exception {
+        server.setFaults(Faults.parse("{\"down\": true}"));
+        assertThatThrownBy(() -> store.get("a", Deadline.afterMillis(3_600_000)))
+                .hasMessageContaining("it is down");
+        assertThat(store.isKnownDown()).isTrue();
+        CompletableFuture<Void> write = CompletableFuture.runAsync(() -> store.put("a", bytes("x"), later()));
+        assertThatThrownBy(() -> store.put("b", bytes("x"), Deadline.afterMillis(300)))
+                .hasMessageContaining("it is down");
+        assertThat(write).isNotDone();
+        server.setFaults(Faults.NONE);
+        write.get();
+        assertThat(store.isKnownDown()).isFalse();
+        assertThat(keys(store)).containsExactly("a");
+    }
+
+    @Test
+    void multipartUploadStartsAgainWhenTheStoreForgetsIt() throws Exception {
+        byte[] content = random(40 << 20);
+        Path file = Files.write(directory.resolve("large"), content);
+        server.setFaults(Faults.parse("{\"bytes_per_second\": 1000000}"));
+        CompletableFuture<Void> upload = CompletableFuture.runAsync(() -> store.putFile("large", file, later()));
+        while (directory.resolve("store/incoming").toFile().list().length == 0) {
+            Thread.sleep(10);
+        }
+        int port = server.port();
+        server.close();
+        server = serve("store", port);
+        upload.get();
+        assertThat(Arrays.mismatch(store.get("large", later()).orElseThrow().bytes(), content))
+                .isEqualTo(-1);
+    }
+
+    @Test
+    void severalStoresShareTheKeysAndListAsOne() throws IOException {
+        try (StoreServer second = serve("second", 0)) {
+            ObjectStore both = connect(Map.of("store.url", server.url() + "," + second.url()));
+            List<String> keys =
+                    IntStream.range(100, 130).mapToObj(Integer::toString).toList();
+            keys.forEach(key -> both.put(key, bytes(key), later()));
+            assertThat(keys(both)).isEqualTo(keys);
+            assertThat(keys(store)).hasSizeBetween(5, 25);
+            both.delete(keys.subList(1, keys.size()), later());
+            assertThat(keys(both)).containsExactly("100");
+        }
+    }
+
+    private StoreServer serve(String folder, int port) throws IOException {
+        return StoreServer.start(StoreServer.Options.onLoopback(directory.resolve(folder), port, "access", "secret"));
+    }
+
+    private ObjectStore connect(Map<String, String> overrides) {
+        Map<String, String> settings = new HashMap<>(Map.of(
+                "store.url",
+                server.url(),
+                "store.prefix",
+                "lake",
+                "store.access_key",
+                "access",
+                "store.secret_key",
+                "secret"));
+        settings.putAll(overrides);
+        clients.add(new StoreClient(new Settings(settings), metrics));
+        return clients.getLast().store();
+    }
+
+    private static List<String> keys(ObjectStore store) {
+        List<String> keys = new ArrayList<>();
+        for (var page = store.list("", "", later()); !page.isEmpty(); page = store.list("", keys.getLast(), later())) {
+            page.forEach(entry -> keys.add(entry.key()));
+        }
+        return keys;
+    }
+
+    private static byte[] random(int sizeBytes) {
+        byte[] content = new byte[sizeBytes];
+        new Random(1).nextBytes(content);
+        return content;
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    private static Deadline later() {
+        return Deadline.afterMillis(100_000);
+    }
+}
