@@ -1,0 +1,67 @@
+package io.tidewater.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.TableVersion;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Catalog} that the rest of the node sees. */
+final class LakeCatalog implements Catalog {
+    private final NodeCatalog versions;
+    private final TableRoles roles;
+    private final Tasks tasks;
+
+    LakeCatalog(NodeCatalog versions, TableRoles roles, Tasks tasks) {
+        this.versions = versions;
+        this.roles = roles;
+        this.tasks = tasks;
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
+        PinnedVersion known = versions.pinKnown(tableId);
+        return known != null ? CompletableFuture.completedFuture(known) : pinCurrent(tableId, deadline);
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline) {
+        CompletableFuture<TableVersion> answer = new CompletableFuture<>();
+        tasks.supply(() -> versions.pinCurrent(tableId, deadline)).whenComplete((pinned, failure) -> {
+            if (failure != null) {
+                answer.completeExceptionally(TidewaterException.from(failure));
+            } else if (!answer.complete(pinned)) {
+                // The caller has cancelled, and a pin that nobody closes would keep its files for ever.
+                pinned.close();
+            }
+        });
+        return answer;
+    }
+
+    /** Blocks for the current version, but makes do with the known one while the store is down. */
+    PinnedVersion pinFreshest(long tableId, Deadline deadline) {
+        PinnedVersion known = versions.store().objects().isKnownDown() ? versions.pinKnown(tableId) : null;
+        return known != null ? known : versions.pinCurrent(tableId, deadline);
+    }
+
+    @Override
+    public long @Nullable [] knownBoundary(long tableId) {
+        return versions.knownBoundary(tableId);
+    }
+
+    @Override
+    public void onVersion(LongConsumer listener) {
+        versions.onVersion(listener);
+    }
+
+    @Override
+    public void sealNow(long tableId) {
+        roles.withSealer(tableId, TableSealer::sealNow);
+    }
+}

@@ -1,0 +1,132 @@
+package io.tidewater.lake;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.Follower;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.StoredTables;
+import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.seal.SealWriter;
+import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.lake.upkeep.Janitor;
+import io.tidewater.lake.upkeep.MergeWorker;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.SealSource;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.SystemTable;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The cold tier on one node: it seals rows into Parquet, commits them to Iceberg, and keeps the tables tidy. */
+public final class LakePart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = LakeSettings.ALL;
+
+    /** Iceberg's table metadata, and where it is stored. */
+    public record Metadata(String location, String json) {}
+
+    private final Tasks tasks = new Tasks();
+    private final ObjectStore store;
+    private final NodeCatalog versions;
+    private final SealWriter sealWriter;
+    private final MergeWorker mergeWorker;
+    private final TableRoles roles;
+    private final Janitor janitor;
+    private final LakeCatalog catalog;
+    private final DurableTables durableTables;
+    private final List<SystemTable> systemTables;
+
+    private LakePart(
+            NodeContext node,
+            Cluster cluster,
+            ObjectStore store,
+            FileCache cache,
+            SealSource source,
+            ParquetFiles parquet) {
+        LakeSettings settings = LakeSettings.of(node.settings());
+        Uploader uploader = new Uploader(node.nodeId(), store, cache);
+        this.store = store;
+        this.versions = new NodeCatalog(new TableStore(store), tasks, settings.manifestCacheBytes());
+        this.sealWriter = new SealWriter(node, parquet, uploader);
+        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks);
+        this.roles =
+                new TableRoles(new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, tasks));
+        this.janitor = new Janitor(node, cluster, store, settings, tasks);
+        this.catalog = new LakeCatalog(versions, roles, tasks);
+        this.durableTables = new StoredTables(cluster, node.peers(), versions, settings, janitor::onDrop);
+        this.systemTables = List.of(new FilesTable(cluster, catalog, store));
+    }
+
+    public static LakePart start(
+            NodeContext node,
+            Cluster cluster,
+            ObjectStore store,
+            FileCache cache,
+            SealSource source,
+            HotTier hotTier,
+            ParquetFiles parquet) {
+        LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
+        Follower.serve(node.peers(), part.versions);
+        node.peers()
+                .serve(NodeCatalog.PINS, (query, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
+        part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));
+        hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
+        cluster.subscribe(part.roles::update);
+        return part;
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    public DurableTables durableTables() {
+        return durableTables;
+    }
+
+    public List<SystemTable> systemTables() {
+        return systemTables;
+    }
+
+    /** Blocks for the metadata of a version with every commit made before this call. */
+    public Metadata metadata(long tableId, Deadline deadline) {
+        try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
+            String key = Keys.metadata(tableId, current.root().snapshot().commit());
+            return new Metadata(store.locationOf(key), MetadataJson.render(current.root(), store::locationOf));
+        }
+    }
+
+    /**
+     * How many of a table's files are not split by day or settled yet, by the newest version that this node knows.
+     * While compaction is on and keeps up this stays in the dozens for each node that writes. It never blocks.
+     */
+    public int freshFileCount(long tableId) {
+        KnownVersion known = versions.newest(tableId);
+        return known == null
+                ? 0
+                : known.root().manifests().stream()
+                        .filter(ref -> !ref.shelf().byDay() && !ref.shelf().settled())
+                        .mapToInt(ManifestRef::files)
+                        .sum();
+    }
+
+    @Override
+    public void close() {
+        janitor.close();
+        roles.close();
+        tasks.close();
+        sealWriter.close();
+        mergeWorker.close();
+    }
+}

@@ -1,0 +1,99 @@
+package io.tidewater.lake;
+
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.node.Settings;
+import java.util.List;
+
+/** The lake's settings, and their values on this node. */
+public record LakeSettings(
+        long sealMaxBytes,
+        long sealIntervalMillis,
+        long sealGapMillis,
+        long manifestCacheBytes,
+        long snapshotRetentionMillis,
+        boolean compactionEnabled,
+        int fanIn,
+        long targetFileBytes,
+        long graceMillis,
+        long sweepIntervalMillis,
+        long downNodeGraceMillis) {
+    private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
+            "seal.max_bytes", "64MiB", "A node seals a table's rows into a file once it leads this much of them.");
+    private static final Setting<Long> SEAL_INTERVAL =
+            Setting.millis("seal.interval", "15s", "The longest that a replicated row waits to be sealed.");
+    private static final Setting<Long> SEAL_GAP = Setting.millis(
+            "seal.min_gap",
+            "250ms",
+            "While one file is on its way to the catalog, waits for durable within this time share the next.");
+    private static final Setting<Long> MANIFEST_CACHE = Setting.bytes(
+            "catalog.cache_bytes", "64MiB", "Heap for the parsed manifests of tables with thousands of files.");
+    private static final Setting<Long> SNAPSHOT_RETENTION = Setting.millis(
+            "catalog.snapshot_retention",
+            "1h",
+            "How long a snapshot stays readable after the Iceberg tag 'stable' has moved on from it."
+                    + " The tag moves four times in this time.");
+    private static final Setting<Boolean> COMPACTION_ENABLED =
+            Setting.flag("compaction.enabled", true, "Whether small files are merged into large, ordered ones.");
+    private static final Setting<Integer> FAN_IN = Setting.count(
+            "compaction.fan_in",
+            6,
+            "How many recent files of like size are merged at once, from 3 to 32."
+                    + " More costs less CPU and leaves queries more files to open.");
+    private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
+            "compaction.target_bytes",
+            "512MiB",
+            "The most that one merge reads. A merged file of a quarter of this size is not merged again.");
+    private static final Setting<Long> GRACE = Setting.millis(
+            "gc.grace", "60s", "How long an outside Iceberg reader can use a snapshot after a newer one is committed.");
+    private static final Setting<Long> SWEEP_INTERVAL = Setting.millis(
+            "gc.sweep_interval",
+            "60s",
+            "The least time between listings of a table's objects, which find what failed uploads and commits left.");
+    private static final Setting<Long> DOWN_NODE_GRACE = Setting.millis(
+            "gc.down_node_grace", "1h", "How long files are kept for the queries of a node that is down.");
+
+    static final List<Setting<?>> ALL = List.of(
+            SEAL_MAX_BYTES,
+            SEAL_INTERVAL,
+            SEAL_GAP,
+            MANIFEST_CACHE,
+            SNAPSHOT_RETENTION,
+            COMPACTION_ENABLED,
+            FAN_IN,
+            TARGET_FILE_BYTES,
+            GRACE,
+            SWEEP_INTERVAL,
+            DOWN_NODE_GRACE);
+
+    public LakeSettings {
+        require(fanIn >= 3 && fanIn <= 32, FAN_IN, "from 3 to 32");
+        require(sealMaxBytes >= 1 << 10, SEAL_MAX_BYTES, "at least 1KiB");
+        require(targetFileBytes >= 1 << 10, TARGET_FILE_BYTES, "at least 1KiB");
+    }
+
+    public static LakeSettings of(Settings settings) {
+        return new LakeSettings(
+                settings.get(SEAL_MAX_BYTES),
+                settings.get(SEAL_INTERVAL),
+                settings.get(SEAL_GAP),
+                settings.get(MANIFEST_CACHE),
+                settings.get(SNAPSHOT_RETENTION),
+                settings.get(COMPACTION_ENABLED),
+                settings.get(FAN_IN),
+                settings.get(TARGET_FILE_BYTES),
+                settings.get(GRACE),
+                settings.get(SWEEP_INTERVAL),
+                settings.get(DOWN_NODE_GRACE));
+    }
+
+    /** A merged file of this size is left alone for good. */
+    public long settledBytes() {
+        return targetFileBytes / 4;
+    }
+
+    private static void require(boolean holds, Setting<?> setting, String expected) {
+        if (!holds) {
+            throw new IllegalArgumentException("Setting %s must be %s".formatted(setting.key(), expected));
+        }
+    }
+}

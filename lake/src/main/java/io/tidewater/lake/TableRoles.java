@@ -1,0 +1,146 @@
+package io.tidewater.lake;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.Follower;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.TableWriter;
+import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.upkeep.Duty;
+import io.tidewater.lake.upkeep.Garbage;
+import io.tidewater.lake.upkeep.Upkeep;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.NodeContext;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+
+/** Starts and stops this node's work for each table as the controller's decisions change. */
+final class TableRoles implements AutoCloseable {
+    /** Every node follows every table, and seals whichever partitions it leads. */
+    private record Attendance(long incarnation, Follower follower, TableSealer sealer) {
+        void close() {
+            follower.close();
+            sealer.close();
+        }
+    }
+
+    private record Office(long incarnation, long term, Committer committer, Upkeep upkeep) {
+        void close() {
+            upkeep.close();
+            committer.close();
+        }
+    }
+
+    private final TableSealer.Services services;
+    private final NodeContext node;
+    private final Map<Long, Attendance> tables = new ConcurrentHashMap<>();
+    private final Map<Long, Office> offices = new ConcurrentHashMap<>();
+    private boolean closed;
+
+    TableRoles(TableSealer.Services services) {
+        this.services = services;
+        this.node = services.node();
+        node.peers()
+                .serve(
+                        Committer.APPEND,
+                        (proposal, _) -> committer(proposal.tableId()).propose(proposal));
+        node.peers()
+                .serve(
+                        Committer.DEFINE,
+                        (request, _) -> committer(request.table().id())
+                                .submit(new Change.Define(request.table()), request.incarnation()));
+        gauge(
+                "lake_compaction_debt_bytes",
+                "Bytes in the merges that are due or running, for the tables that this node commits to",
+                Upkeep::compactionDebtBytes);
+        gauge("lake_garbage_objects", "Objects of those tables that wait to be deleted", Upkeep::garbageObjects);
+    }
+
+    void withSealer(long tableId, Consumer<TableSealer> action) {
+        Attendance table = tables.get(tableId);
+        if (table != null) {
+            action.accept(table.sealer());
+        }
+    }
+
+    synchronized void update(ClusterState state) {
+        if (closed) {
+            return;
+        }
+        tables.forEach((tableId, table) -> {
+            if (!state.tables().containsKey(tableId) || table.incarnation() != state.incarnation()) {
+                tables.remove(tableId);
+                table.close();
+            }
+            if (!state.tables().containsKey(tableId)) {
+                services.catalog().forget(tableId);
+            }
+        });
+        offices.forEach((tableId, office) -> {
+            TablePlacement placement = state.tables().get(tableId);
+            if (placement == null
+                    || !placement.committer().equals(node.nodeId())
+                    || placement.committerTerm() != office.term()
+                    || office.incarnation() != state.incarnation()) {
+                offices.remove(tableId);
+                office.close();
+            }
+        });
+        state.tables().forEach((tableId, placement) -> {
+            if (placement.committer().equals(node.nodeId())) {
+                offices.computeIfAbsent(tableId, _ -> takeOffice(placement, state.incarnation()))
+                        .committer()
+                        .update(placement.definition());
+            }
+            Attendance table = tables.computeIfAbsent(
+                    tableId,
+                    _ -> new Attendance(
+                            state.incarnation(),
+                            new Follower(tableId, node, services.catalog(), state, services.tasks()),
+                            new TableSealer(services, tableId, state.incarnation())));
+            table.follower().update(state);
+            table.sealer().wake();
+        });
+    }
+
+    private Office takeOffice(TablePlacement placement, long incarnation) {
+        long tableId = placement.definition().id();
+        LakeSettings settings = services.settings();
+        Garbage garbage = new Garbage(settings.graceMillis());
+        Committer committer = new Committer(
+                placement.definition(),
+                incarnation,
+                new TableWriter(tableId, services.catalog(), settings, incarnation, placement.committerTerm()),
+                result -> garbage.add(result.retired(), result.version()),
+                node.metrics(),
+                services.tasks());
+        Duty duty =
+                new Duty(tableId, node, services.cluster(), services.catalog(), committer, settings, services.tasks());
+        return new Office(incarnation, placement.committerTerm(), committer, new Upkeep(duty, garbage));
+    }
+
+    private Committer committer(long tableId) {
+        Office office = offices.get(tableId);
+        if (office == null) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "Node %s does not commit to table %d".formatted(node.nodeId(), tableId));
+        }
+        return office.committer();
+    }
+
+    private void gauge(String name, String help, ToLongFunction<Upkeep> value) {
+        node.metrics().gauge(name, help, () -> (double)
+                offices.values().stream().map(Office::upkeep).mapToLong(value).sum());
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        offices.values().forEach(Office::close);
+        tables.values().forEach(Attendance::close);
+    }
+}

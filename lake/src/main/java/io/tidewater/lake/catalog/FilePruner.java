@@ -1,0 +1,131 @@
+package io.tidewater.lake.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells from statistics alone which manifests and files cannot hold a wanted row. */
+final class FilePruner {
+    private record Check(int fieldId, Predicate<ColumnBounds> mayMatch) {}
+
+    private final List<Check> checks = new ArrayList<>();
+    private final long afterVersion;
+    private long firstDay = Long.MIN_VALUE;
+    private long lastDay = Long.MAX_VALUE;
+    private boolean limitsTime;
+
+    /** Rows that {@code afterVersion} already held are not wanted. */
+    FilePruner(TableDefinition table, List<ColumnFilter> filters, long afterVersion) {
+        this.afterVersion = afterVersion;
+        for (ColumnFilter filter : filters) {
+            List<Object> values = Stream.concat(Stream.of(filter.lower(), filter.upper()), filter.anyOf().stream())
+                    .filter(Objects::nonNull)
+                    .toList();
+            Column column = column(table, filter.fieldId());
+            if (column == null || values.isEmpty()) {
+                continue;
+            }
+            switch (column.type().kind()) {
+                case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> {
+                    if (values.stream().allMatch(Long.class::isInstance)) {
+                        addNumbers(filter, column.fieldId() == table.timeFieldId() ? column : null);
+                    }
+                }
+                case TEXT -> {
+                    if (values.stream().allMatch(String.class::isInstance)) {
+                        addText(filter);
+                    }
+                }
+                default -> {}
+            }
+        }
+    }
+
+    boolean mayMatch(ManifestRef ref) {
+        return ref.lastSourceVersion() > afterVersion
+                && (!limitsTime || !ref.shelf().byDay() || (ref.firstDay() <= lastDay && firstDay <= ref.lastDay()));
+    }
+
+    boolean mayMatch(FileEntry entry) {
+        if (entry.sourceVersion() <= afterVersion) {
+            return false;
+        }
+        for (Check check : checks) {
+            ColumnBounds bounds = Bounds.of(entry.file(), check.fieldId());
+            if (bounds != null
+                    && (bounds.nullCount() == entry.file().rowCount()
+                            || !check.mayMatch().test(bounds))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addNumbers(ColumnFilter filter, @Nullable Column time) {
+        long[] anyOf =
+                filter.anyOf().stream().mapToLong(Long.class::cast).sorted().toArray();
+        long lower = Math.max(
+                filter.lower() instanceof Long value ? value : Long.MIN_VALUE,
+                anyOf.length == 0 ? Long.MIN_VALUE : anyOf[0]);
+        long upper = Math.min(
+                filter.upper() instanceof Long value ? value : Long.MAX_VALUE,
+                anyOf.length == 0 ? Long.MAX_VALUE : anyOf[anyOf.length - 1]);
+        checks.add(new Check(filter.fieldId(), bounds -> {
+            long from = Math.max(lower, Bounds.number(bounds.lower(), Long.MIN_VALUE));
+            long to = Math.min(upper, Bounds.number(bounds.upper(), Long.MAX_VALUE));
+            if (from > to || anyOf.length == 0) {
+                return from <= to;
+            }
+            int found = Arrays.binarySearch(anyOf, from);
+            return found >= 0 || anyOf[-found - 1] <= to;
+        }));
+        if (time != null) {
+            long unitsPerDay = time.type().kind() == ColumnType.Kind.DATE ? 1 : Bounds.MICROS_PER_DAY;
+            limitsTime = true;
+            firstDay = Math.max(firstDay, Math.floorDiv(lower, unitsPerDay));
+            lastDay = Math.min(lastDay, Math.floorDiv(upper, unitsPerDay));
+        }
+    }
+
+    /** Text compares by its UTF-8 bytes, in Parquet, Iceberg and DuckDB alike. */
+    private void addText(ColumnFilter filter) {
+        byte[] lower = filter.lower() instanceof String text ? text.getBytes(UTF_8) : null;
+        byte[] upper = filter.upper() instanceof String text ? text.getBytes(UTF_8) : null;
+        List<byte[]> anyOf = filter.anyOf().stream()
+                .map(value -> ((String) value).getBytes(UTF_8))
+                .toList();
+        checks.add(new Check(
+                filter.fieldId(),
+                bounds -> inOrder(lower, bounds.upper())
+                        && inOrder(bounds.lower(), upper)
+                        && (anyOf.isEmpty()
+                                || anyOf.stream()
+                                        .anyMatch(value ->
+                                                inOrder(bounds.lower(), value) && inOrder(value, bounds.upper())))));
+    }
+
+    private static boolean inOrder(byte @Nullable [] first, byte @Nullable [] second) {
+        return first == null || second == null || Arrays.compareUnsigned(first, second) <= 0;
+    }
+
+    private static @Nullable Column column(TableDefinition table, int fieldId) {
+        if (fieldId < Column.FIRST_USER_FIELD_ID) {
+            return fieldId == Column.PARTITION.fieldId() ? Column.PARTITION : Column.POSITION;
+        }
+        return table.schema().find(fieldId).orElse(null);
+    }
+}

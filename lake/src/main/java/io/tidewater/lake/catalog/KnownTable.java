@@ -1,0 +1,96 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The newest version of one table that this node knows, and the pins on it and on older ones. Any thread may call. */
+final class KnownTable {
+    private final Map<Long, Integer> pinCounts = new HashMap<>();
+    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
+    private volatile @Nullable KnownVersion newest;
+
+    /** Older versions are never adopted, since their files may be gone. */
+    private long leastVersion;
+
+    @Nullable
+    KnownVersion newest() {
+        return newest;
+    }
+
+    /** Takes a version unless a newer one is known. Returns it, or null if it was not taken. */
+    @Nullable
+    KnownVersion adopt(Root root, Map<String, List<FileEntry>> parsed, ManifestCache cache) {
+        KnownVersion adopted;
+        List<CompletableFuture<Void>> woken;
+        synchronized (this) {
+            if (root.version() < leastVersion) {
+                return null;
+            }
+            adopted = new KnownVersion(root, newest, parsed, cache);
+            newest = adopted;
+            leastVersion = root.version() + 1;
+            woken = List.copyOf(waiters);
+            waiters.clear();
+        }
+        woken.forEach(waiter -> waiter.complete(null));
+        return adopted;
+    }
+
+    /** Completes once a version above this one is known, or after the given time. */
+    synchronized CompletableFuture<Void> whenPast(long version, long timeoutMillis) {
+        KnownVersion known = newest;
+        if (known != null && known.version() > version) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> waiter = new CompletableFuture<>();
+        waiters.removeIf(CompletableFuture::isDone);
+        waiters.add(waiter);
+        return waiter.completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS);
+    }
+
+    synchronized @Nullable PinnedVersion pin() {
+        KnownVersion known = newest;
+        if (known == null) {
+            return null;
+        }
+        long version = known.version();
+        pinCounts.merge(version, 1, Integer::sum);
+        return new PinnedVersion(known, () -> unpin(version));
+    }
+
+    /** The versions that this node may read. From now on it reads no other below {@code horizon}. */
+    synchronized List<Long> versionsInUse(long horizon) {
+        if (horizon == NodeCatalog.PinQuery.DROPPED) {
+            forget();
+        }
+        leastVersion = Math.max(leastVersion, horizon);
+        Set<Long> versions = new TreeSet<>(pinCounts.keySet());
+        KnownVersion known = newest;
+        if (known != null) {
+            versions.add(known.version());
+        }
+        return List.copyOf(versions);
+    }
+
+    /** Lets go of the newest version of a table that is gone. Pins stay. */
+    synchronized void forget() {
+        KnownVersion known = newest;
+        if (known != null) {
+            leastVersion = Math.max(leastVersion - 1, known.version());
+            newest = null;
+        }
+    }
+
+    private synchronized void unpin(long version) {
+        pinCounts.computeIfPresent(version, (_, count) -> count == 1 ? null : count - 1);
+    }
+}

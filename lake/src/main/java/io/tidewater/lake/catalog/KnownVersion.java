@@ -1,0 +1,145 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.Root;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A committed version in memory. It holds its small manifests, which list the recent files, so planning for recent data
+ * needs no store. Any thread may call.
+ */
+public final class KnownVersion {
+    /** Manifests double in size as they age, so a version has only a few of up to this many files. */
+    private static final int RESIDENT_FILES = 1_024;
+
+    private static final int REMEMBERED_ROOTS = 32;
+
+    private final Root root;
+    private final ManifestCache cache;
+    private final long[] sharedBoundary;
+    private final Map<String, List<FileEntry>> resident = new ConcurrentHashMap<>();
+
+    /** This root and the last few that this node knew, newest first. */
+    private final List<Root> recent;
+
+    KnownVersion(Root root, @Nullable KnownVersion previous, Map<String, List<FileEntry>> parsed, ManifestCache cache) {
+        this.root = root;
+        this.cache = cache;
+        this.sharedBoundary = root.boundary().clone();
+        this.recent = Stream.concat(Stream.of(root), previous == null ? Stream.empty() : previous.recent.stream())
+                .limit(REMEMBERED_ROOTS)
+                .toList();
+        for (ManifestRef ref : root.manifests()) {
+            List<FileEntry> entries = parsed.get(ref.key());
+            if (entries == null && previous != null) {
+                entries = previous.resident.get(ref.key());
+            }
+            if (entries != null) {
+                remember(ref, entries);
+            }
+        }
+    }
+
+    public Root root() {
+        return root;
+    }
+
+    public long version() {
+        return root.version();
+    }
+
+    /** It blocks on the store if the manifest is not in memory. */
+    public List<FileEntry> entries(ManifestRef ref, Deadline deadline) {
+        List<FileEntry> entries = inMemory(ref);
+        if (entries == null) {
+            entries = cache.fetch(root.table(), ref, deadline);
+            remember(ref, entries);
+        }
+        return entries;
+    }
+
+    /** The files of some manifests that pass a test. It streams, and fetches a few manifests ahead. */
+    public Stream<FileEntry> stream(List<ManifestRef> refs, Predicate<FileEntry> wanted, Deadline deadline) {
+        Function<ManifestRef, List<FileEntry>> read =
+                ref -> entries(ref, deadline).stream().filter(wanted).toList();
+        Stream<List<FileEntry>> lists = refs.stream().allMatch(ref -> inMemory(ref) != null)
+                ? refs.stream().map(read)
+                : refs.stream().gather(Gatherers.mapConcurrent(6, read));
+        return lists.flatMap(List::stream);
+    }
+
+    long[] sharedBoundary() {
+        return sharedBoundary;
+    }
+
+    List<ManifestRef> missingResidents() {
+        return root.manifests().stream()
+                .filter(ref -> ref.files() <= RESIDENT_FILES && !resident.containsKey(ref.key()))
+                .toList();
+    }
+
+    /** What a node that knows an older version needs to make this one. */
+    News newsSince(long version) {
+
+        return News.between(recentRoot(version).orElse(null), root, resident);
+    }
+
+    Optional<Root> recentRoot(long version) {
+        return recent.stream().filter(old -> old.version() == version).findFirst();
+    }
+
+    /** A late version whose boundary lies within the given positions, or 0. */
+    long versionWithin(long[] positions, Deadline deadline) {
+        for (Root old : recent) {
+            if (liesWithin(old.boundary(), positions)) {
+                return old.version();
+            }
+        }
+        List<CommitId> landmarks = root.landmarks();
+        int low = 0;
+        int high = landmarks.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            long[] boundary = cache.boundary(root.table().id(), landmarks.get(middle), deadline);
+            if (boundary != null && liesWithin(boundary, positions)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low == 0 ? 0 : landmarks.get(low - 1).version();
+    }
+
+    private static boolean liesWithin(long[] boundary, long[] positions) {
+        for (int partition = 0; partition < boundary.length; partition++) {
+            if (boundary[partition] > Math.max(Position.NONE, positions[partition])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private @Nullable List<FileEntry> inMemory(ManifestRef ref) {
+        return ref.files() <= RESIDENT_FILES ? resident.get(ref.key()) : cache.find(ref);
+    }
+
+    private void remember(ManifestRef ref, List<FileEntry> entries) {
+        if (ref.files() <= RESIDENT_FILES) {
+            resident.put(ref.key(), entries);
+        } else {
+            cache.put(ref, entries);
+        }
+    }
+}

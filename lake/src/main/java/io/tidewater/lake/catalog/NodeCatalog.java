@@ -1,0 +1,134 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Tasks;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The versions that this node knows, of all tables. Only committed versions come here, so they form one history. */
+public final class NodeCatalog {
+    private static final long LOAD_TIMEOUT_MILLIS = 30_000;
+    private static final long RETRY_MILLIS = 100;
+
+    /** Asks which versions a node may read, and makes it promise to take up no other below {@code horizon}. */
+    public record PinQuery(long tableId, long horizon) {
+        /** The horizon of a dropped table. */
+        public static final long DROPPED = Long.MAX_VALUE;
+    }
+
+    /** In rising order. */
+    public record PinReport(List<Long> versions) {}
+
+    public static final Method<PinQuery, PinReport> PINS =
+            Method.of(303, "lake.pins", Method.Lane.CONTROL, PinQuery.class, PinReport.class);
+
+    private final TableStore store;
+    private final Tasks tasks;
+    private final ManifestCache cache;
+    private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
+    private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
+
+    public NodeCatalog(TableStore store, Tasks tasks, long cacheBytes) {
+        this.store = store;
+        this.tasks = tasks;
+        this.cache = new ManifestCache(store, cacheBytes);
+    }
+
+    public TableStore store() {
+        return store;
+    }
+
+    public @Nullable KnownVersion newest(long tableId) {
+        KnownTable table = tables.get(tableId);
+        return table == null ? null : table.newest();
+    }
+
+    public long @Nullable [] knownBoundary(long tableId) {
+        KnownVersion known = newest(tableId);
+        return known == null ? null : known.sharedBoundary();
+    }
+
+    public void onVersion(LongConsumer listener) {
+        listeners.add(listener);
+    }
+
+    /** Null if no version is known. */
+    public @Nullable PinnedVersion pinKnown(long tableId) {
+        return table(tableId).pin();
+    }
+
+    /** Blocks until it has a version with every commit made before this call. Only the store can prove that. */
+    public PinnedVersion pinCurrent(long tableId, Deadline deadline) {
+        while (true) {
+            PinnedVersion pinned = refresh(tableId, deadline) ? pinKnown(tableId) : null;
+            if (pinned != null) {
+                return pinned;
+            }
+            // The controller may publish a new table a moment before its pointer exists.
+            TableStore.requireTime(tableId, deadline);
+            Tasks.backOff(RETRY_MILLIS);
+        }
+    }
+
+    /** Reads a table's pointer, and returns whether this node now knows that version or a later one. */
+    public boolean refresh(long tableId, Deadline deadline) {
+        Optional<TableStore.Head> head = store.head(tableId, deadline);
+        return head.isPresent() && follow(tableId, head.get().pointer(), deadline) != null;
+    }
+
+    /** The version that a pointer names or a later one, or null if the pointer is too old to use. */
+    public @Nullable KnownVersion follow(long tableId, Pointer pointer, Deadline deadline) {
+        if (pointer.dropped()) {
+            throw TableStore.dropped(tableId);
+        }
+        KnownVersion known = newest(tableId);
+        if (known == null || known.version() < pointer.commit().version()) {
+            String key = Keys.root(tableId, pointer.commit());
+            store.objects().get(key, deadline).ifPresent(found -> adopt(Root.fromBytes(key, found.bytes()), Map.of()));
+            known = newest(tableId);
+        }
+        return known != null && known.version() >= pointer.commit().version() ? known : null;
+    }
+
+    /** Takes a committed version, with whichever of its manifests the caller has at hand. */
+    public void adopt(Root root, Map<String, List<FileEntry>> parsed) {
+        long tableId = root.table().id();
+        KnownVersion adopted = table(tableId).adopt(root, parsed, cache);
+        if (adopted == null) {
+            return;
+        }
+        for (ManifestRef ref : adopted.missingResidents()) {
+            tasks.supply(() -> adopted.entries(ref, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
+        }
+        listeners.forEach(listener -> listener.accept(tableId));
+    }
+
+    public PinReport report(PinQuery query) {
+        return new PinReport(table(query.tableId()).versionsInUse(query.horizon()));
+    }
+
+    public void forget(long tableId) {
+        table(tableId).forget();
+    }
+
+    /** Completes once a version above this one is known, or after the given time. */
+    public CompletableFuture<Void> whenPast(long tableId, long version, long timeoutMillis) {
+        return table(tableId).whenPast(version, timeoutMillis);
+    }
+
+    private KnownTable table(long tableId) {
+        return tables.computeIfAbsent(tableId, _ -> new KnownTable());
+    }
+}

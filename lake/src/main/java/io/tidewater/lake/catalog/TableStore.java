@@ -1,0 +1,108 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.SideFile;
+import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads tables' objects and moves their pointers. Calls block. */
+public final class TableStore {
+    private static final long RETRY_MILLIS = 50;
+
+    /** A pointer as it was read or written. */
+    public record Head(Pointer pointer, String etag) {}
+
+    private final ObjectStore store;
+
+    public TableStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    public ObjectStore objects() {
+        return store;
+    }
+
+    public Optional<Head> head(long tableId, Deadline deadline) {
+        return store.get(Keys.pointer(tableId), deadline)
+                .map(found -> new Head(Pointer.fromBytes(found.bytes()), found.etag()));
+    }
+
+    /**
+     * Tries to replace a pointer, and returns the one that the store then holds. If that is another, this one may still
+     * have been applied before it, so nothing may be cleaned up. If the call fails, it may yet be applied.
+     */
+    public Head swap(long tableId, @Nullable Head expected, Pointer next, Deadline deadline) {
+        byte[] bytes = next.toBytes();
+        while (true) {
+            Optional<String> etag =
+                    store.putIf(Keys.pointer(tableId), bytes, expected == null ? null : expected.etag(), deadline);
+            if (etag.isPresent()) {
+                return new Head(next, etag.get());
+            }
+            Optional<Head> found = head(tableId, deadline);
+            if (found.isPresent() && !found.get().equals(expected)) {
+                return found.get();
+            }
+            // The PUT may still be on its way. Repeating the same one has the same outcome whichever lands.
+            requireTime(tableId, deadline);
+            Tasks.backOff(RETRY_MILLIS);
+        }
+    }
+
+    public Root root(long tableId, CommitId commit, Deadline deadline) {
+        String key = Keys.root(tableId, commit);
+        return Root.fromBytes(key, read(key, deadline));
+    }
+
+    /** By partition, the whole state at a version, which the caller has pinned. */
+    public List<PartitionState> state(Root root, Deadline deadline) {
+        List<byte[]> bodies = Tasks.inParallel(
+                root.stateFiles(), file -> SideFile.STATE.unwrap(file.key(), read(file.key(), deadline)));
+        return StateCodec.fold(root.table().partitionCount(), bodies);
+    }
+
+    public byte[] read(String key, Deadline deadline) {
+        return store.get(key, deadline)
+                .orElseThrow(() -> new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "The object store no longer has %s; try again".formatted(key)))
+                .bytes();
+    }
+
+    /** Visits the keys with a prefix, a page at a time. */
+    public void forEachPage(String prefix, long pageTimeoutMillis, Consumer<List<String>> visitor) {
+        String after = "";
+        while (true) {
+            List<String> keys = store.list(prefix, after, Deadline.afterMillis(pageTimeoutMillis)).stream()
+                    .map(ObjectStore.Entry::key)
+                    .toList();
+            if (keys.isEmpty()) {
+                return;
+            }
+            visitor.accept(keys);
+            after = keys.getLast();
+        }
+    }
+
+    public static void requireTime(long tableId, Deadline deadline) {
+        if (deadline.hasPassed()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "The catalog of table %d was not reached in time".formatted(tableId));
+        }
+    }
+
+    public static TidewaterException dropped(long tableId) {
+        return new TidewaterException(ErrorCode.NOT_FOUND, "Table %d has been dropped".formatted(tableId));
+    }
+}

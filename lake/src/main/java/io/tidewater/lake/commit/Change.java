@@ -1,0 +1,48 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request to change a table. Each is safe to repeat: a second attempt is refused or changes nothing. */
+public sealed interface Change {
+    /** The records of one partition in {@code (from, to]}. */
+    record Span(int partition, LogMark from, LogMark to) {
+        public static List<Span> of(List<PartitionState> deltas) {
+            return deltas.stream()
+                    .map(delta -> new Span(delta.partition(), delta.from(), delta.to()))
+                    .toList();
+        }
+    }
+
+    /**
+     * Makes log records durable.
+     *
+     * @param state their partition states, as {@code StateCodec} encodes them
+     * @param file their rows, or null if they have none
+     */
+    record Append(List<Span> spans, byte[] state, @Nullable DataFile file) implements Change {}
+
+    /** Swaps files for others that hold the same rows, apart from any below the retention floor. */
+    record Replace(List<FileEntry> inputs, List<FileEntry> outputs) implements Change {}
+
+    /** Creates the table, or takes a later revision of its definition. */
+    record Define(TableDefinition table) implements Change {}
+
+    /** Raises the retention floor, and removes files whose rows all lie below it. */
+    record Expire(long floorMicros, List<FileEntry> files) implements Change {}
+
+    /** Swaps the first state files for a checkpoint that they add up to. */
+    record Fold(List<Root.StateFile> folded, Root.StateFile checkpoint) implements Change {}
+
+    /** Closes the table to objects whose basis is below this version, so that those it lacks can be deleted. */
+    record Condemn(long belowVersion) implements Change {}
+
+    /** Brings the long-lived snapshots up to date on a table that has no other commits. */
+    record RotateSnapshots() implements Change {}
+}

@@ -1,0 +1,245 @@
+package io.tidewater.lake.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.Cut;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestCodec;
+import io.tidewater.lake.format.ManifestList;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.SideFile;
+import io.tidewater.lake.format.Snapshot;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Judges changes against one version and works out the next. It does no I/O of its own and reads no clock. */
+public final class CommitPlan {
+    /**
+     * A version that is ready to be written.
+     *
+     * @param objects by key, all that must be in the store before the pointer moves
+     * @param manifests by key, the content of the new manifests
+     * @param retired the objects that the base needs and this version does not
+     */
+    public record Prepared(
+            Root root, Map<String, byte[]> objects, Map<String, List<FileEntry>> manifests, List<Retired> retired) {}
+
+    private final Root base;
+    private final long version;
+    private final LakeSettings settings;
+    private final ManifestLayout layout;
+    private final long[] boundary;
+    private final long[] recordNumbers;
+    private final List<Root.StateFile> stateFiles;
+    private final List<byte[]> deltas = new ArrayList<>();
+
+    private TableDefinition table;
+    private Root.Floor floor;
+    private long condemnedBelow;
+    private boolean addsRows;
+    private boolean changed;
+
+    /** {@code manifests} gives the content of the base's manifests. */
+    public CommitPlan(Root base, Function<ManifestRef, List<FileEntry>> manifests, LakeSettings settings) {
+        this.base = base;
+        this.version = base.version() + 1;
+        this.settings = settings;
+        this.layout = new ManifestLayout(base.manifests(), manifests, this::shelf);
+        this.boundary = base.boundary().clone();
+        this.recordNumbers = base.recordNumbers().clone();
+        this.stateFiles = new ArrayList<>(base.stateFiles());
+        this.table = base.table();
+        this.floor = base.floor();
+        this.condemnedBelow = base.condemnedBelow();
+        this.changed = base.version() == 0;
+    }
+
+    /** Takes a change whole or not at all, and says which. */
+    public boolean offer(Change change) {
+        boolean taken = switch (change) {
+            case Change.Append append -> append(append);
+            case Change.Replace replace -> replace(replace);
+            case Change.Define(TableDefinition next) -> define(next);
+            case Change.Expire expire -> expire(expire);
+            case Change.Fold fold -> fold(fold);
+            case Change.Condemn(long belowVersion) -> condemn(belowVersion);
+            case Change.RotateSnapshots() -> true;
+        };
+        changed |= taken;
+        return taken;
+    }
+
+    public boolean hasChanges() {
+        return changed;
+    }
+
+    /** The one check that rejects duplicates and gaps: every span starts at its partition's durable end. */
+    private boolean append(Change.Append append) {
+        DataFile file = append.file();
+        if (append.spans().isEmpty() || (file != null && isCondemned(file.key()))) {
+            return false;
+        }
+        for (Change.Span span : append.spans()) {
+            if (!span.from().equals(new LogMark(recordNumbers[span.partition()], boundary[span.partition()]))
+                    || span.to().recordNumber() <= span.from().recordNumber()
+                    || span.to().position() < span.from().position()) {
+                return false;
+            }
+        }
+        for (Change.Span span : append.spans()) {
+            recordNumbers[span.partition()] = span.to().recordNumber();
+            boundary[span.partition()] = span.to().position();
+        }
+        deltas.add(append.state());
+        if (file != null) {
+            layout.add(new FileEntry(file, FileEntry.UNSPLIT, version, version));
+            addsRows = true;
+        }
+        return true;
+    }
+
+    private boolean replace(Change.Replace replace) {
+        long lostRows = rows(replace.inputs()) - rows(replace.outputs());
+        if (lostRows < 0
+                || (lostRows > 0 && floor.micros() == Cut.NO_FLOOR)
+                || replace.outputs().stream().anyMatch(output -> isCondemned(output.key()))
+                || !layout.remove(replace.inputs())) {
+            return false;
+        }
+        long sourceVersion = replace.inputs().stream()
+                .mapToLong(FileEntry::sourceVersion)
+                .max()
+                .orElseThrow();
+        replace.outputs()
+                .forEach(output -> layout.add(new FileEntry(output.file(), output.day(), sourceVersion, version)));
+        return true;
+    }
+
+    private boolean define(TableDefinition next) {
+        if (next.revision() <= table.revision()) {
+            return false;
+        }
+        table = next;
+        return true;
+    }
+
+    private boolean expire(Change.Expire expire) {
+        if (!layout.remove(expire.files())) {
+            return false;
+        }
+        if (expire.floorMicros() > floor.micros()) {
+            floor = new Root.Floor(expire.floorMicros(), version);
+        }
+        return true;
+    }
+
+    private boolean fold(Change.Fold fold) {
+        List<Root.StateFile> first =
+                stateFiles.subList(0, Math.min(fold.folded().size(), stateFiles.size()));
+        if (!first.equals(fold.folded()) || isCondemned(fold.checkpoint().key())) {
+            return false;
+        }
+        first.clear();
+        stateFiles.addFirst(fold.checkpoint());
+        return true;
+    }
+
+    private boolean condemn(long belowVersion) {
+        long limit = Math.min(belowVersion, version);
+        if (limit <= condemnedBelow) {
+            return false;
+        }
+        condemnedBelow = limit;
+        return true;
+    }
+
+    private boolean isCondemned(String key) {
+        return Keys.version(key) < condemnedBelow;
+    }
+
+    private ManifestRef.Shelf shelf(FileEntry entry) {
+        return new ManifestRef.Shelf(entry.day() != FileEntry.UNSPLIT, entry.isSettled(table, settings.settledBytes()));
+    }
+
+    private static long rows(List<FileEntry> entries) {
+        return entries.stream().mapToLong(entry -> entry.file().rowCount()).sum();
+    }
+
+    /** Ends the plan. {@code locate} gives a key's location, and the wall clock only labels the snapshot. */
+    public Prepared prepare(long nonce, long wallClockMillis, UnaryOperator<String> locate) {
+        CommitId commit = new CommitId(version, nonce);
+        Map<String, byte[]> objects = new LinkedHashMap<>();
+        Map<String, List<FileEntry>> written = new HashMap<>();
+        List<ManifestLayout.Draft> drafts = layout.finish();
+        List<ManifestRef> manifests = new ArrayList<>(layout.untouched());
+        for (ManifestLayout.Draft draft : drafts) {
+            String key = Keys.manifest(table.id(), commit, written.size());
+            byte[] bytes = ManifestCodec.encode(table, version, draft.shelf().byDay(), draft.entries(), locate);
+            objects.put(key, bytes);
+            written.put(key, draft.entries());
+            manifests.add(ManifestRef.of(key, bytes.length, draft.shelf(), draft.entries()));
+        }
+        if (!deltas.isEmpty()) {
+            String key = Keys.delta(table.id(), commit);
+            byte[] bytes = SideFile.STATE.wrap(deltas);
+            objects.put(key, bytes);
+            stateFiles.add(new Root.StateFile(key, bytes.length));
+        }
+        Snapshot snapshot = snapshot(commit, wallClockMillis, manifests);
+        Root root = new Root(
+                table,
+                snapshot,
+                boundary,
+                recordNumbers,
+                manifests,
+                stateFiles,
+                floor,
+                condemnedBelow,
+                History.keep(base.kept(), snapshot, settings.snapshotRetentionMillis()),
+                History.landmarks(base.landmarks(), commit));
+        objects.put(Keys.root(table.id(), commit), root.toBytes());
+        objects.put(Keys.manifestList(table.id(), commit), ManifestList.encode(root, locate));
+        objects.put(
+                Keys.metadata(table.id(), commit),
+                MetadataJson.render(root, locate).getBytes(UTF_8));
+
+        Set<String> needed = root.metadataKeys();
+        List<Retired> retired = new ArrayList<>();
+        layout.removed().forEach(entry -> retired.add(new Retired(entry.key(), entry.addedVersion())));
+        base.metadataKeys().stream()
+                .filter(key -> !needed.contains(key))
+                .map(Retired::of)
+                .forEach(retired::add);
+        return new Prepared(root, objects, written, retired);
+    }
+
+    private Snapshot snapshot(CommitId commit, long wallClockMillis, List<ManifestRef> manifests) {
+        long rows = manifests.stream().mapToLong(ManifestRef::rows).sum();
+        boolean sameRows = !addsRows && rows == base.snapshot().totalRows();
+        return new Snapshot(
+                commit,
+                Math.max(wallClockMillis, base.snapshot().timestampMillis()),
+                table.schema().version(),
+                layout.removed().isEmpty() ? "append" : sameRows ? "replace" : "overwrite",
+                addsRows || !layout.removed().isEmpty()
+                        ? version
+                        : base.snapshot().filesVersion(),
+                manifests.stream().mapToLong(ManifestRef::files).sum(),
+                rows,
+                manifests.stream().mapToLong(ManifestRef::dataBytes).sum());
+    }
+}

@@ -1,0 +1,165 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** One term as a table's committer. Changes that arrive during a commit share the next. Any thread may call. */
+public final class Committer implements AutoCloseable {
+    private static final int MAX_QUEUED = 8_192;
+    private static final long MAX_QUEUED_BYTES = 128 << 20;
+    private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
+
+    /** A sealed file on its way to the committer. {@code revision} is of the definition that it was written under. */
+    public record Proposal(long tableId, long incarnation, long revision, Change.Append append) {}
+
+    /** A later definition, which the controller may not have published yet. */
+    public record Definition(TableDefinition table, long incarnation) {}
+
+    /** {@code version} holds the change if it was taken. A refused change may have been taken earlier. */
+    public record Verdict(long version, boolean taken) {}
+
+    public static final Method<Proposal, Verdict> APPEND =
+            Method.of(300, "lake.append", Method.Lane.BULK, Proposal.class, Verdict.class);
+
+    public static final Method<Definition, Verdict> DEFINE =
+            Method.of(301, "lake.define", Method.Lane.CONTROL, Definition.class, Verdict.class);
+
+    private record Request(Change change, CompletableFuture<Verdict> verdict) {}
+
+    private final long incarnation;
+    private final TableWriter writer;
+    private final Consumer<TableWriter.Result> onCommit;
+    private final Loop loop;
+    private final LongAdder commits;
+    private final LongAdder commitMillis;
+    private volatile TableDefinition table;
+
+    // Guarded by this.
+    private List<Request> queue = new ArrayList<>();
+    private long queuedBytes;
+    private boolean closed;
+
+    public Committer(
+            TableDefinition table,
+            long incarnation,
+            TableWriter writer,
+            Consumer<TableWriter.Result> onCommit,
+            Metrics metrics,
+            Tasks tasks) {
+        this.table = table;
+        this.incarnation = incarnation;
+        this.writer = writer;
+        this.onCommit = onCommit;
+        this.commits = metrics.counter("lake_commits_total", "Rounds of group commit on this node");
+        this.commitMillis = metrics.counter("lake_commit_milliseconds_total", "Time spent in those rounds");
+        this.loop = new Loop("Committing to table " + table.name());
+        // The first round reads the pointer, and so learns what the last committer did.
+        this.queue.add(new Request(new Change.Define(table), new CompletableFuture<>()));
+        loop.start(tasks, this::step);
+    }
+
+    public void update(TableDefinition latest) {
+        if (latest.revision() > table.revision()) {
+            table = latest;
+            submit(new Change.Define(latest));
+        }
+    }
+
+    public CompletableFuture<Verdict> propose(Proposal proposal) {
+        if (proposal.revision() > table.revision()) {
+            // Iceberg's schema must never be older than a file's.
+            return refuse(ErrorCode.UNAVAILABLE, "has not heard of revision " + proposal.revision());
+        }
+        return submit(proposal.append(), proposal.incarnation());
+    }
+
+    public CompletableFuture<Verdict> submit(Change change, long senderIncarnation) {
+        return senderIncarnation == incarnation
+                ? submit(change)
+                : refuse(ErrorCode.UNAVAILABLE, "is not of incarnation " + senderIncarnation);
+    }
+
+    public synchronized CompletableFuture<Verdict> submit(Change change) {
+        if (closed) {
+            return refuse(ErrorCode.UNAVAILABLE, "has changed");
+        }
+        if (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES) {
+            return refuse(ErrorCode.OVERLOADED, "has too many changes waiting");
+        }
+        Request request = new Request(change, new CompletableFuture<>());
+        queue.add(request);
+        queuedBytes += change instanceof Change.Append append ? append.state().length : 0;
+        loop.wake();
+        return request.verdict();
+    }
+
+    /** Submits a change and waits for its verdict. */
+    public Verdict commit(Change change) {
+        return Deadline.afterMillis(2 * COMMIT_TIMEOUT_MILLIS).await(submit(change));
+    }
+
+    private long step() {
+        List<Request> batch = takeAll();
+        if (batch.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long startMillis = Tasks.nowMillis();
+        try {
+            TableWriter.Result result = writer.commit(
+                    table, batch.stream().map(Request::change).toList(), Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
+            commits.increment();
+            commitMillis.add(Tasks.nowMillis() - startMillis);
+            onCommit.accept(result);
+            for (int index = 0; index < batch.size(); index++) {
+                batch.get(index)
+                        .verdict()
+                        .complete(new Verdict(result.version(), result.taken().get(index)));
+            }
+            return 0;
+        } catch (RuntimeException e) {
+            batch.forEach(request -> request.verdict().completeExceptionally(e));
+            if (TidewaterException.from(e).code().isTransient()) {
+                // The PUT may have landed. This makes the next round read the pointer, even if nobody asks again.
+                submit(new Change.Define(table));
+            }
+            throw e;
+        }
+    }
+
+    private synchronized List<Request> takeAll() {
+        List<Request> batch = queue;
+        queue = new ArrayList<>();
+        queuedBytes = 0;
+        return batch;
+    }
+
+    private CompletableFuture<Verdict> refuse(ErrorCode code, String why) {
+        return CompletableFuture.failedFuture(refusal(code, why));
+    }
+
+    private TidewaterException refusal(ErrorCode code, String why) {
+        return new TidewaterException(code, "The committer of table %s %s".formatted(table.name(), why));
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        loop.close();
+        takeAll()
+                .forEach(request ->
+                        request.verdict().completeExceptionally(refusal(ErrorCode.UNAVAILABLE, "has changed")));
+    }
+}

@@ -1,0 +1,96 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
+import java.util.List;
+
+/** Creates, alters and drops tables in the store, from any node and whether or not they have a committer. */
+public final class StoredTables implements DurableTables {
+    private static final long COMMITTER_TIMEOUT_MILLIS = 3_000;
+
+    private final Cluster cluster;
+    private final Peers peers;
+    private final NodeCatalog catalog;
+    private final TableStore store;
+    private final LakeSettings settings;
+    private final Runnable onDrop;
+
+    public StoredTables(Cluster cluster, Peers peers, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
+        this.cluster = cluster;
+        this.peers = peers;
+        this.catalog = catalog;
+        this.store = catalog.store();
+        this.settings = settings;
+        this.onDrop = onDrop;
+    }
+
+    @Override
+    public int define(TableDefinition table, long incarnation, Deadline deadline) {
+        // Moving the pointer alone is quick enough to get between the commits of an old incarnation's committer.
+        TableStore.Head head = store.head(table.id(), deadline).orElse(null);
+        while (head != null && !head.pointer().dropped() && head.pointer().incarnation() < incarnation) {
+            head = store.swap(table.id(), head, head.pointer().inIncarnation(incarnation), deadline);
+        }
+        if (head == null || !askCommitter(table, incarnation, deadline)) {
+            new TableWriter(table.id(), catalog, settings, incarnation, TableWriter.NO_TERM)
+                    .commit(table, List.of(), deadline);
+        }
+        try (PinnedVersion current = catalog.pinCurrent(table.id(), deadline)) {
+            return Position.epoch(Arrays.stream(current.root().boundary()).max().orElse(Position.NONE));
+        }
+    }
+
+    /** A busy committer would win every race for the pointer, so it makes the change if it can. */
+    private boolean askCommitter(TableDefinition table, long incarnation, Deadline deadline) {
+        ClusterState state = cluster.state();
+        TablePlacement placement = state.tables().get(table.id());
+        if (placement == null || state.incarnation() != incarnation) {
+            return false;
+        }
+        long timeoutMillis = Math.min(COMMITTER_TIMEOUT_MILLIS, deadline.remainingMillis() / 2);
+        try {
+            deadline.await(peers.call(
+                    placement.committer(),
+                    Committer.DEFINE,
+                    new Committer.Definition(table, incarnation),
+                    timeoutMillis));
+            return true;
+        } catch (TidewaterException e) {
+            Loop.report("Asking the committer to alter table " + table.name(), e);
+            return false;
+        }
+    }
+
+    @Override
+    public void drop(long tableId, Deadline deadline) {
+        TableStore.Head head = store.head(tableId, deadline).orElse(null);
+        while (head == null || !head.pointer().dropped()) {
+            head = store.swap(tableId, head, Pointer.TOMBSTONE, deadline);
+        }
+        store.objects().put(Keys.dropped(tableId), new byte[0], deadline);
+        onDrop.run();
+    }
+
+    @Override
+    public List<PartitionState> loadState(long tableId, Deadline deadline) {
+        try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
+            return store.state(current.root(), deadline);
+        }
+    }
+}

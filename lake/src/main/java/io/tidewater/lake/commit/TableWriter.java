@@ -1,0 +1,135 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits changes to one table in two round trips: all new objects at once, then the pointer. The conditional PUT alone
+ * keeps any number of writers safe; terms only stop a deposed one from competing. One thread uses it.
+ */
+public final class TableWriter {
+    /** For a writer that is not the committer. It leaves the pointer's term as it is. */
+    static final long NO_TERM = -1;
+
+    /**
+     * @param version a committed version that holds the changes taken, and against which the others were refused
+     * @param taken for each change. One that is refused may have been taken before, by an attempt whose outcome was lost
+     * @param retired the objects that this version stopped needing
+     */
+    public record Result(long version, List<Boolean> taken, List<Retired> retired) {}
+
+    private final long tableId;
+    private final NodeCatalog catalog;
+    private final TableStore store;
+    private final LakeSettings settings;
+    private final long incarnation;
+    private final long term;
+
+    /** As this writer last left it, or null if it must be read. */
+    private TableStore.@Nullable Head lastHead;
+
+    public TableWriter(long tableId, NodeCatalog catalog, LakeSettings settings, long incarnation, long term) {
+        this.tableId = tableId;
+        this.catalog = catalog;
+        this.store = catalog.store();
+        this.settings = settings;
+        this.incarnation = incarnation;
+        this.term = term;
+    }
+
+    /** Takes the definition too, if it is newer. If this fails, the changes may be committed all the same, now or later. */
+    public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
+        while (true) {
+            Result result = attempt(table, changes, deadline);
+            if (result != null) {
+                return result;
+            }
+            TableStore.requireTime(tableId, deadline);
+        }
+    }
+
+    /** Null if the table turned out to have moved on. */
+    private @Nullable Result attempt(TableDefinition table, List<Change> changes, Deadline deadline) {
+        boolean justRead = lastHead == null;
+        TableStore.Head head = justRead ? store.head(tableId, deadline).orElse(null) : lastHead;
+        lastHead = null;
+        CommitPlan plan;
+        if (head == null) {
+            if (term != NO_TERM) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "Table %s is not in the store yet".formatted(table.name()));
+            }
+            plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
+        } else {
+            requireStanding(head.pointer());
+            KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
+            if (base == null || base.version() != head.pointer().commit().version()) {
+                return null;
+            }
+            plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
+        }
+        plan.offer(new Change.Define(table));
+        List<Boolean> taken = changes.stream().map(plan::offer).toList();
+        if (head != null && !plan.hasChanges()) {
+            // No PUT will test this writer's view, so only a fresh read can justify a refusal.
+            if (!justRead) {
+                return null;
+            }
+            lastHead = head;
+            return new Result(head.pointer().commit().version(), taken, List.of());
+        }
+        ObjectStore objects = store.objects();
+        CommitPlan.Prepared next =
+                plan.prepare(ThreadLocalRandom.current().nextLong(), System.currentTimeMillis(), objects::locationOf);
+        Tasks.inParallel(next.objects().entrySet(), object -> {
+            objects.put(object.getKey(), object.getValue(), deadline);
+            return object.getKey();
+        });
+        Pointer pointer = pointerTo(next.root().snapshot().commit(), head);
+        TableStore.Head after = store.swap(tableId, head, pointer, deadline);
+        if (!after.pointer().equals(pointer)) {
+            return null;
+        }
+        lastHead = after;
+        catalog.adopt(next.root(), next.manifests());
+        return new Result(next.root().version(), taken, next.retired());
+    }
+
+    private Pointer pointerTo(CommitId commit, TableStore.@Nullable Head head) {
+        long lastTerm = head != null && head.pointer().incarnation() == incarnation
+                ? head.pointer().term()
+                : 0;
+        return Pointer.to(
+                commit,
+                incarnation,
+                Math.max(term, lastTerm),
+                store.objects().locationOf(Keys.metadata(tableId, commit)));
+    }
+
+    private void requireStanding(Pointer pointer) {
+        if (pointer.incarnation() > incarnation) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "Table %d has been restored into incarnation %d, so incarnation %d may not commit"
+                            .formatted(tableId, pointer.incarnation(), incarnation));
+        }
+        if (term != NO_TERM && pointer.incarnation() == incarnation && pointer.term() > term) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Table %d has a newer committer".formatted(tableId));
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Names and uploads the data files that this node writes. */
+public final class Uploader {
+    private static final long BASE_TIMEOUT_MILLIS = 30_000;
+
+    /** The slowest upload that is waited for. */
+    private static final long MIN_BYTES_PER_MILLI = 100;
+
+    private final String nodeId;
+    private final ObjectStore store;
+    private final FileCache cache;
+
+    public Uploader(String nodeId, ObjectStore store, FileCache cache) {
+        this.nodeId = nodeId;
+        this.store = store;
+        this.cache = cache;
+    }
+
+    public static long timeoutMillis(long sizeBytes) {
+        return BASE_TIMEOUT_MILLIS + sizeBytes / MIN_BYTES_PER_MILLI;
+    }
+
+    /** Deletes a local file, unless the cache has taken it. */
+    public static void discard(ParquetFiles.Written written) {
+        try {
+            Files.deleteIfExists(written.path());
+        } catch (IOException e) {
+            Loop.report("Deleting " + written.path(), e);
+        }
+    }
+
+    /** Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan. */
+    public DataFile upload(
+            long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
+        String key = Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, nodeId);
+        store.at(priority).putFile(key, written.path(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
+        try {
+            cache.adopt(key, written.path());
+        } catch (RuntimeException e) {
+            // The store has the file, so a full cache costs only a later download.
+            Loop.report("Caching " + key, e);
+        }
+        return Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
+    }
+}

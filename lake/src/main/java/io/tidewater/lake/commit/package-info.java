@@ -1,0 +1,2 @@
+/** Turning changes into table versions. {@code CommitPlan} decides, and {@code TableWriter} acts. */
+package io.tidewater.lake.commit;

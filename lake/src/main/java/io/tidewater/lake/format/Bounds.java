@@ -1,0 +1,73 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a file's column bounds. */
+public final class Bounds {
+    public static final long MICROS_PER_DAY = 86_400_000_000L;
+
+    /** Bounds on the times in a file, in microseconds. Unknown ones are the extremes. */
+    public record Times(long lower, long upper, boolean mayHaveNulls) {
+        public long firstDay() {
+            return Math.floorDiv(lower, MICROS_PER_DAY);
+        }
+
+        public long lastDay() {
+            return Math.floorDiv(upper, MICROS_PER_DAY);
+        }
+
+        public Times with(Times other) {
+            return new Times(
+                    Math.min(lower, other.lower), Math.max(upper, other.upper), mayHaveNulls || other.mayHaveNulls);
+        }
+    }
+
+    private Bounds() {}
+
+    public static @Nullable ColumnBounds of(DataFile file, int fieldId) {
+        for (ColumnBounds bounds : file.bounds()) {
+            if (bounds.fieldId() == fieldId) {
+                return bounds;
+            }
+        }
+        return null;
+    }
+
+    /** A whole number of either width, since a column may have been widened after the file was written. */
+    public static long number(byte @Nullable [] bound, long ifUnknown) {
+        if (bound == null) {
+            return ifUnknown;
+        }
+        ByteBuffer buffer = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        return bound.length == Integer.BYTES ? buffer.getInt() : buffer.getLong();
+    }
+
+    public static Times times(DataFile file, Column time) {
+        ColumnBounds bounds = of(file, time.fieldId());
+        if (bounds == null) {
+            return new Times(Long.MIN_VALUE, Long.MAX_VALUE, true);
+        }
+        return new Times(
+                micros(time, number(bounds.lower(), Long.MIN_VALUE)),
+                micros(time, number(bounds.upper(), Long.MAX_VALUE)),
+                bounds.nullCount() != 0);
+    }
+
+    /** A value of the time column in microseconds. Dates beyond their range become the extremes. */
+    public static long micros(Column time, long value) {
+        if (time.type().kind() != ColumnType.Kind.DATE) {
+            return value;
+        }
+        long limit = Long.MAX_VALUE / MICROS_PER_DAY;
+        if (value < -limit) {
+            return Long.MIN_VALUE;
+        }
+        return value > limit ? Long.MAX_VALUE : value * MICROS_PER_DAY;
+    }
+}

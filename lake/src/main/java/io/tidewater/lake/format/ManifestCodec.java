@@ -1,0 +1,136 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
+
+/** Iceberg v2 manifests, to and from bytes. */
+public final class ManifestCodec {
+    private ManifestCodec() {}
+
+    /** {@code locate} gives a key's location. */
+    public static byte[] encode(
+            TableDefinition table, long version, boolean byDay, List<FileEntry> entries, UnaryOperator<String> locate) {
+        PartitionSpec spec = IcebergTable.spec(table, byDay);
+        PartitionData partition = new PartitionData(spec.partitionType());
+        DataFiles.Builder builder = DataFiles.builder(spec);
+        InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
+        try (var writer = ManifestFiles.write(2, spec, out, version)) {
+            for (FileEntry entry : entries) {
+                builder.withPath(locate.apply(entry.key()))
+                        .withFormat(FileFormat.PARQUET)
+                        .withFileSizeInBytes(entry.file().sizeBytes())
+                        .withMetrics(metrics(entry.file()));
+                if (byDay) {
+                    partition.set(0, entry.hasDay() ? Integer.valueOf(entry.day()) : null);
+                    builder.withPartition(partition);
+                }
+                if (entry.addedVersion() == version) {
+                    writer.add(builder.build(), entry.sourceVersion());
+                } else {
+                    writer.existing(builder.build(), entry.addedVersion(), entry.sourceVersion(), entry.addedVersion());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return out.toByteArray();
+    }
+
+    public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
+        boolean byDay = ref.shelf().byDay();
+        PartitionSpec spec = IcebergTable.spec(table, byDay);
+        String prefix = Keys.table(table.id());
+        List<FileEntry> entries = new ArrayList<>(ref.files());
+        try (InMemoryFileIO io = new InMemoryFileIO()) {
+            // Files in this FileIO are shared by the whole process, so each call needs a name of its own.
+            String name = UUID.randomUUID() + ".avro";
+            io.addFile(name, bytes);
+            try (var reader = ManifestFiles.read(ManifestList.describe(ref, name), io, Map.of(spec.specId(), spec))) {
+                for (var file : reader) {
+                    String key = file.location().substring(file.location().lastIndexOf(prefix));
+                    int day = byDay
+                            ? Objects.requireNonNullElse(file.partition().get(0, Integer.class), FileEntry.NULL_DAY)
+                            : FileEntry.UNSPLIT;
+                    entries.add(new FileEntry(
+                            Keys.describe(key, file.fileSizeInBytes(), file.recordCount(), bounds(file)),
+                            day,
+                            file.dataSequenceNumber(),
+                            file.fileSequenceNumber()));
+                }
+            } finally {
+                io.deleteFile(name);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (entries.size() != ref.files()) {
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL,
+                    "Manifest %s is damaged: it lists %d files of %d"
+                            .formatted(ref.key(), entries.size(), ref.files()));
+        }
+        return entries;
+    }
+
+    private static Metrics metrics(DataFile file) {
+        Map<Integer, Long> values = new HashMap<>();
+        Map<Integer, Long> nulls = new HashMap<>();
+        Map<Integer, ByteBuffer> lower = new HashMap<>();
+        Map<Integer, ByteBuffer> upper = new HashMap<>();
+        for (ColumnBounds bounds : file.bounds()) {
+            values.put(bounds.fieldId(), file.rowCount());
+            if (bounds.nullCount() >= 0) {
+                nulls.put(bounds.fieldId(), bounds.nullCount());
+            }
+            if (bounds.lower() != null) {
+                lower.put(bounds.fieldId(), ByteBuffer.wrap(bounds.lower()));
+            }
+            if (bounds.upper() != null) {
+                upper.put(bounds.fieldId(), ByteBuffer.wrap(bounds.upper()));
+            }
+        }
+        return new Metrics(file.rowCount(), null, values, nulls, null, lower, upper);
+    }
+
+    private static List<ColumnBounds> bounds(org.apache.iceberg.DataFile file) {
+        Map<Integer, Long> nulls = orEmpty(file.nullValueCounts());
+        Map<Integer, ByteBuffer> lower = orEmpty(file.lowerBounds());
+        Map<Integer, ByteBuffer> upper = orEmpty(file.upperBounds());
+        List<ColumnBounds> bounds = new ArrayList<>(nulls.size());
+        for (Integer fieldId : orEmpty(file.valueCounts()).keySet()) {
+            bounds.add(new ColumnBounds(
+                    fieldId,
+                    nulls.getOrDefault(fieldId, -1L),
+                    ByteBuffers.toByteArray(lower.get(fieldId)),
+                    ByteBuffers.toByteArray(upper.get(fieldId))));
+        }
+        return bounds;
+    }
+
+    private static <V> Map<Integer, V> orEmpty(@Nullable Map<Integer, V> map) {
+        return map == null ? Map.of() : map;
+    }
+}

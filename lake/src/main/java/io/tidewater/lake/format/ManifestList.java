@@ -1,0 +1,106 @@
+package io.tidewater.lake.format;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.GenericManifestFile;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
+/** Iceberg v2 manifest lists. Iceberg's own writer is private to its commit path, so this uses Avro directly. */
+public final class ManifestList {
+    /** Each field is listed with its value in {@link #record}. Format 2 requires all but the last. */
+    private static final Schema SCHEMA = AvroSchemaUtil.convert(
+            new org.apache.iceberg.Schema(
+                    ManifestFile.PATH,
+                    ManifestFile.LENGTH,
+                    ManifestFile.SPEC_ID,
+                    ManifestFile.MANIFEST_CONTENT.asRequired(),
+                    ManifestFile.SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.SNAPSHOT_ID.asRequired(),
+                    ManifestFile.ADDED_FILES_COUNT.asRequired(),
+                    ManifestFile.EXISTING_FILES_COUNT.asRequired(),
+                    ManifestFile.DELETED_FILES_COUNT.asRequired(),
+                    ManifestFile.ADDED_ROWS_COUNT.asRequired(),
+                    ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
+                    ManifestFile.DELETED_ROWS_COUNT.asRequired(),
+                    ManifestFile.PARTITION_SUMMARIES),
+            "manifest_file");
+
+    private static final Schema SUMMARY_SCHEMA =
+            SCHEMA.getFields().getLast().schema().getTypes().getLast().getElementType();
+
+    private ManifestList() {}
+
+    public static byte[] encode(Root root, UnaryOperator<String> locate) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(SCHEMA))) {
+            writer.setMeta("format-version", "2")
+                    .setMeta("snapshot-id", Long.toString(root.version()))
+                    .setMeta("sequence-number", Long.toString(root.version()))
+                    .create(SCHEMA, bytes);
+            for (ManifestRef ref : root.manifests()) {
+                writer.append(record(ref, locate.apply(ref.key())));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** The manifest as Iceberg's reader wants it named, without partition summaries. */
+    static ManifestFile describe(ManifestRef ref, String location) {
+        GenericRecord record = record(ref, location);
+        GenericManifestFile manifest = new GenericManifestFile(SCHEMA);
+        for (int field = 0; field < SCHEMA.getFields().size() - 1; field++) {
+            manifest.put(field, record.get(field));
+        }
+        return manifest;
+    }
+
+    private static GenericRecord record(ManifestRef ref, String location) {
+        long version = Keys.version(ref.key());
+        Object[] values = {
+            location,
+            ref.sizeBytes(),
+            ref.shelf().byDay() ? IcebergTable.DAY_SPEC_ID : IcebergTable.UNSPLIT_SPEC_ID,
+            0,
+            version,
+            ref.firstSourceVersion(),
+            version,
+            ref.addedFiles(),
+            ref.files() - ref.addedFiles(),
+            0,
+            ref.addedRows(),
+            ref.rows() - ref.addedRows(),
+            0L,
+            ref.shelf().byDay() ? List.of(summary(ref)) : List.of()
+        };
+        GenericRecord record = new GenericData.Record(SCHEMA);
+        for (int field = 0; field < values.length; field++) {
+            record.put(field, values[field]);
+        }
+        return record;
+    }
+
+    private static GenericRecord summary(ManifestRef ref) {
+        GenericRecord summary = new GenericData.Record(SUMMARY_SCHEMA);
+        summary.put("contains_null", ref.hasNullDay());
+        summary.put("contains_nan", false);
+        if (ref.firstDay() <= ref.lastDay()) {
+            summary.put("lower_bound", Conversions.toByteBuffer(Types.DateType.get(), ref.firstDay()));
+            summary.put("upper_bound", Conversions.toByteBuffer(Types.DateType.get(), ref.lastDay()));
+        }
+        return summary;
+    }
+}

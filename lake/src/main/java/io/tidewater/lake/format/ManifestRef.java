@@ -1,0 +1,66 @@
+package io.tidewater.lake.format;
+
+import java.util.List;
+
+/**
+ * A manifest, with enough about its files to skip it unread.
+ *
+ * @param firstDay above {@code lastDay} if no file has a day
+ * @param addedFiles those that this manifest's own commit added
+ */
+public record ManifestRef(
+        String key,
+        long sizeBytes,
+        Shelf shelf,
+        int files,
+        long rows,
+        long dataBytes,
+        int addedFiles,
+        long addedRows,
+        int firstDay,
+        int lastDay,
+        boolean hasNullDay,
+        long firstSourceVersion,
+        long lastSourceVersion) {
+    /**
+     * The kind of files in a manifest. Iceberg needs a manifest for each partition spec, and keeping settled files apart
+     * means that compaction never rewrites the large manifests of history.
+     */
+    public record Shelf(boolean byDay, boolean settled) {}
+
+    public static ManifestRef of(String key, long sizeBytes, Shelf shelf, List<FileEntry> entries) {
+        long version = Keys.version(key);
+        var added = entries.stream()
+                .filter(entry -> entry.addedVersion() == version)
+                .mapToLong(entry -> entry.file().rowCount())
+                .summaryStatistics();
+        var days = entries.stream()
+                .filter(FileEntry::hasDay)
+                .mapToInt(FileEntry::day)
+                .summaryStatistics();
+        var sources = entries.stream().mapToLong(FileEntry::sourceVersion).summaryStatistics();
+        return new ManifestRef(
+                key,
+                sizeBytes,
+                shelf,
+                entries.size(),
+                entries.stream().mapToLong(entry -> entry.file().rowCount()).sum(),
+                entries.stream().mapToLong(entry -> entry.file().sizeBytes()).sum(),
+                (int) added.getCount(),
+                added.getSum(),
+                days.getMin(),
+                days.getMax(),
+                entries.stream().anyMatch(entry -> entry.day() == FileEntry.NULL_DAY),
+                sources.getMin(),
+                sources.getMax());
+    }
+
+    public boolean mayHold(FileEntry entry) {
+        boolean dayFits = switch (entry.day()) {
+            case FileEntry.UNSPLIT -> !shelf.byDay();
+            case FileEntry.NULL_DAY -> hasNullDay;
+            default -> firstDay <= entry.day() && entry.day() <= lastDay;
+        };
+        return dayFits && firstSourceVersion <= entry.sourceVersion() && entry.sourceVersion() <= lastSourceVersion;
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.lake.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+
+/** Renders a version as Iceberg v2 table metadata. Iceberg's own builder would reassign field IDs. */
+public final class MetadataJson {
+    /** The tag on the newest long-lived snapshot. */
+    public static final String STABLE_TAG = "stable";
+
+    private static final int FIRST_PARTITION_FIELD_ID = 1_000;
+
+    private MetadataJson() {}
+
+    public static String render(Root root, UnaryOperator<String> locate) {
+        TableDefinition table = root.table();
+        String folder = locate.apply(Keys.table(table.id()));
+        ObjectNode json = JsonNodeFactory.instance
+                .objectNode()
+                .put("format-version", 2)
+                .put(
+                        "table-uuid",
+                        UUID.nameUUIDFromBytes(Keys.table(table.id()).getBytes(UTF_8))
+                                .toString())
+                .put("location", folder.substring(0, folder.length() - 1))
+                .put("last-sequence-number", root.version())
+                .put("last-updated-ms", root.snapshot().timestampMillis())
+                .put("current-snapshot-id", root.version());
+        addLayout(json, table);
+        addSnapshots(json, root, locate);
+        json.putObject("properties")
+                .put("gc.enabled", "false")
+                .put(
+                        "tidewater.root",
+                        locate.apply(Keys.root(table.id(), root.snapshot().commit())));
+        return json.toString();
+    }
+
+    private static void addLayout(ObjectNode json, TableDefinition table) {
+        json.put("last-column-id", Math.max(table.schema().lastFieldId(), Column.POSITION.fieldId()))
+                .put("current-schema-id", IcebergTable.schemaId(table.schema().version()));
+        ArrayNode schemas = json.putArray("schemas");
+        for (Schema schema : table.schemas()) {
+            schemas.addRawValue(new RawValue(SchemaParser.toJson(IcebergTable.schema(table, schema.version()))));
+        }
+        List<PartitionSpec> specs = new ArrayList<>(List.of(IcebergTable.spec(table, false)));
+        if (table.timeColumn().isPresent()) {
+            specs.add(IcebergTable.spec(table, true));
+        }
+        ArrayNode specsJson = json.putArray("partition-specs");
+        specs.forEach(spec -> specsJson.addRawValue(new RawValue(PartitionSpecParser.toJson(spec))));
+        json.put("default-spec-id", specs.getLast().specId())
+                .put(
+                        "last-partition-id",
+                        FIRST_PARTITION_FIELD_ID - 1 + specs.getLast().fields().size())
+                .put("default-sort-order-id", 0);
+        json.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
+    }
+
+    private static void addSnapshots(ObjectNode json, Root root, UnaryOperator<String> locate) {
+        ObjectNode refs = json.putObject("refs");
+        refs.putObject("main").put("snapshot-id", root.version()).put("type", "branch");
+        refs.putObject(STABLE_TAG)
+                .put("snapshot-id", root.kept().getLast().version())
+                .put("type", "tag");
+        ArrayNode snapshots = json.putArray("snapshots");
+        Stream.concat(root.kept().stream(), Stream.of(root.snapshot()))
+                .distinct()
+                .forEach(snapshot -> snapshots
+                        .addObject()
+                        .put("snapshot-id", snapshot.version())
+                        .put("sequence-number", snapshot.version())
+                        .put("timestamp-ms", snapshot.timestampMillis())
+                        .put("schema-id", IcebergTable.schemaId(snapshot.schemaVersion()))
+                        .put(
+                                "manifest-list",
+                                locate.apply(Keys.manifestList(root.table().id(), snapshot.commit())))
+                        .putObject("summary")
+                        .put("operation", snapshot.operation())
+                        .put("total-data-files", Long.toString(snapshot.totalFiles()))
+                        .put("total-records", Long.toString(snapshot.totalRows()))
+                        .put("total-files-size", Long.toString(snapshot.totalBytes()))
+                        .put("total-delete-files", "0")
+                        .put("total-position-deletes", "0")
+                        .put("total-equality-deletes", "0"));
+        // The log may have no gaps, or time travel would give a stale answer, so it holds the current snapshot alone.
+        json.putArray("snapshot-log")
+                .addObject()
+                .put("snapshot-id", root.version())
+                .put("timestamp-ms", root.snapshot().timestampMillis());
+    }
+}

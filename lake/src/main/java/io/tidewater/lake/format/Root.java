@@ -1,0 +1,91 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * One version of a table. Iceberg's metadata and manifest list are rendered from it, and never read back.
+ *
+ * @param boundary by partition, the position of its durable end
+ * @param recordNumbers by partition, the record number of its durable end
+ * @param stateFiles folded in order, they give every partition's state
+ * @param condemnedBelow no later commit adds an object whose basis is below this
+ * @param kept the long-lived snapshots, oldest first
+ * @param landmarks earlier versions whose roots are kept for their boundaries, oldest first
+ */
+public record Root(
+        TableDefinition table,
+        Snapshot snapshot,
+        long[] boundary,
+        long[] recordNumbers,
+        List<ManifestRef> manifests,
+        List<StateFile> stateFiles,
+        Floor floor,
+        long condemnedBelow,
+        List<Snapshot> kept,
+        List<CommitId> landmarks) {
+    public record StateFile(String key, long sizeBytes) {}
+
+    /** The retention floor, and the version that set it. */
+    public record Floor(long micros, long version) {}
+
+    /** Version 0, which is never stored. */
+    public static Root beforeFirst(TableDefinition table) {
+        return new Root(
+                table,
+                new Snapshot(new CommitId(0, 0), 0, table.schema().version(), "append", 0, 0, 0, 0),
+                new long[table.partitionCount()],
+                new long[table.partitionCount()],
+                List.of(),
+                List.of(),
+                new Floor(Cut.NO_FLOOR, 0),
+                0,
+                List.of(),
+                List.of());
+    }
+
+    public static Root fromBytes(String key, byte[] bytes) {
+        return Records.fromBytes(SideFile.ROOT.unwrap(key, bytes), Root.class);
+    }
+
+    public byte[] toBytes() {
+        return SideFile.ROOT.wrap(List.of(Records.toBytes(this)));
+    }
+
+    public long version() {
+        return snapshot.version();
+    }
+
+    public LogMark end(int partition) {
+        return new LogMark(recordNumbers[partition], boundary[partition]);
+    }
+
+    public List<LogMark> ends() {
+        return IntStream.range(0, boundary.length).mapToObj(this::end).toList();
+    }
+
+    public Root withManifests(List<ManifestRef> others) {
+        return new Root(
+                table, snapshot, boundary, recordNumbers, others, stateFiles, floor, condemnedBelow, kept, landmarks);
+    }
+
+    /** Every object that this version needs, other than data files. */
+    public Set<String> metadataKeys() {
+        Set<String> keys = HashSet.newHashSet(manifests.size() + stateFiles.size() + landmarks.size() + 3);
+        if (version() > 0) {
+            keys.add(Keys.root(table.id(), snapshot.commit()));
+            keys.add(Keys.metadata(table.id(), snapshot.commit()));
+            keys.add(Keys.manifestList(table.id(), snapshot.commit()));
+        }
+        manifests.forEach(manifest -> keys.add(manifest.key()));
+        stateFiles.forEach(file -> keys.add(file.key()));
+        landmarks.forEach(commit -> keys.add(Keys.root(table.id(), commit)));
+        return keys;
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of the objects that are not Iceberg's.
+ *
+ * <pre>
+ * 4 bytes of magic | u8 format (1) | body | u32 CRC32C of all before it, big-endian
+ * </pre>
+ */
+public enum SideFile {
+    ROOT(0x54575254), // TWRT
+    STATE(0x54575354); // TWST
+
+    private static final byte FORMAT = 1;
+    private static final int HEADER_BYTES = 5;
+
+    private final int magic;
+
+    SideFile(int magic) {
+        this.magic = magic;
+    }
+
+    public byte[] wrap(List<byte[]> bodyParts) {
+        int end =
+                HEADER_BYTES + bodyParts.stream().mapToInt(part -> part.length).sum();
+        byte[] bytes = new byte[end + Integer.BYTES];
+        ByteBuffer out = ByteBuffer.wrap(bytes).putInt(magic).put(FORMAT);
+        bodyParts.forEach(out::put);
+        out.putInt(checksum(bytes, end));
+        return bytes;
+    }
+
+    public byte[] unwrap(String key, byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int end = bytes.length - Integer.BYTES;
+        if (end < HEADER_BYTES || in.getInt(0) != magic || in.getInt(end) != checksum(bytes, end)) {
+            throw new TidewaterException(ErrorCode.INTERNAL, "Object %s is damaged".formatted(key));
+        }
+        if (in.get(4) != FORMAT) {
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL,
+                    "Object %s has format %d, which this release cannot read".formatted(key, in.get(4)));
+        }
+        return Arrays.copyOfRange(bytes, HEADER_BYTES, end);
+    }
+
+    private static int checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.log.ProducerState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+
+/**
+ * Partition states as bytes, in Avro's variable-length numbers and strings. States simply follow each other, so the
+ * committer joins what the sealers encoded without reading it.
+ */
+public final class StateCodec {
+    private StateCodec() {}
+
+    public static byte[] encode(List<PartitionState> states) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        BinaryEncoder out = EncoderFactory.get().binaryEncoder(bytes, null);
+        try {
+            for (PartitionState state : states) {
+                write(state, out);
+            }
+            out.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** By partition, the whole state that these bodies add up to. */
+    public static List<PartitionState> fold(int partitionCount, List<byte[]> bodies) {
+        PartitionState[] states = new PartitionState[partitionCount];
+        Arrays.setAll(states, PartitionState::empty);
+        try {
+            for (byte[] body : bodies) {
+                BinaryDecoder in = DecoderFactory.get().binaryDecoder(body, null);
+                while (!in.isEnd()) {
+                    PartitionState delta = read(in);
+                    states[delta.partition()] = states[delta.partition()].followedBy(delta);
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return List.of(states);
+    }
+
+    private static void write(PartitionState state, BinaryEncoder out) throws IOException {
+        out.writeInt(state.partition());
+        out.writeLong(state.from().recordNumber());
+        out.writeLong(state.from().position());
+        out.writeLong(state.to().recordNumber() - state.from().recordNumber());
+        out.writeLong(state.to().position() - state.from().position());
+        out.writeInt(state.epochEnds().length);
+        for (long end : state.epochEnds()) {
+            out.writeLong(end);
+        }
+        out.writeInt(state.producers().size());
+        for (ProducerState producer : state.producers()) {
+            out.writeString(producer.producer());
+            out.writeInt(producer.generation());
+            out.writeLong(producer.nextSequence());
+            long[] batches = producer.batches();
+            out.writeInt(batches.length / 3);
+            long position = state.from().position();
+            for (int at = 0; at < batches.length; at += 3) {
+                out.writeLong(batches[at] - position);
+                out.writeLong(batches[at + 1]);
+                out.writeLong(batches[at + 2]);
+                position = batches[at];
+            }
+        }
+    }
+
+    private static PartitionState read(BinaryDecoder in) throws IOException {
+        int partition = in.readInt();
+        LogMark from = new LogMark(in.readLong(), in.readLong());
+        LogMark to = new LogMark(from.recordNumber() + in.readLong(), from.position() + in.readLong());
+        long[] epochEnds = new long[in.readInt()];
+        for (int at = 0; at < epochEnds.length; at++) {
+            epochEnds[at] = in.readLong();
+        }
+        List<ProducerState> producers = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            String name = in.readString();
+            int generation = in.readInt();
+            long nextSequence = in.readLong();
+            long[] batches = new long[3 * in.readInt()];
+            long position = from.position();
+            for (int at = 0; at < batches.length; at += 3) {
+                position += in.readLong();
+                batches[at] = position;
+                batches[at + 1] = in.readLong();
+                batches[at + 2] = in.readLong();
+            }
+            producers.add(new ProducerState(name, generation, nextSequence, batches));
+        }
+        return new PartitionState(partition, from, to, epochEnds, producers);
+    }
+}

@@ -1,0 +1,197 @@
+package io.tidewater.lake.seal;
+
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.log.LogMark;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one node seals one table, and follows each seal to the catalog. It does no I/O and reads no clock. One
+ * thread owns it.
+ *
+ * <p>Each seal starts where the one before it ends, so several can be on their way. Only the catalog's ends say how a
+ * seal fared: it is done once they cover it, whoever's file did that, and it is lost if the committer has answered and
+ * they do not. A lost seal takes those that follow with it.
+ */
+public final class SealQueue {
+    static final int MAX_IN_FLIGHT = 4;
+
+    /** With this share of the hot tier's budget in use, rows are sealed early. */
+    private static final double PRESSURE = 0.3;
+
+    /** How often a table without new rows is asked for records that have none. */
+    private static final long PROBE_MILLIS = 1_000;
+
+    private static final long RETRY_MILLIS = 100;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The node's backlog: of this table, of all tables, and as a share of its budget. */
+    public record Load(long tableBytes, long nodeBytes, double pressure) {}
+
+    /** One sending of a seal. An answer to an earlier {@code round} is ignored. */
+    public record Attempt(long sealId, long round, Change.Append append) {}
+
+    private static final class Seal {
+        final long id;
+        final List<Change.Span> spans;
+        final long bytes;
+        Change.@Nullable Append uploaded;
+        boolean sent;
+        long answeredVersion = NEVER;
+
+        Seal(long id, List<Change.Span> spans, long bytes) {
+            this.id = id;
+            this.spans = spans;
+            this.bytes = bytes;
+        }
+    }
+
+    private final LakeSettings settings;
+    private final Deque<Seal> seals = new ArrayDeque<>();
+    private long lastId;
+    private long round;
+    private boolean urgent;
+    private long rowsSinceMillis = NEVER;
+    private long lastTakeMillis;
+    private long pausedUntilMillis;
+
+    public SealQueue(LakeSettings settings, long nowMillis) {
+        this.settings = settings;
+        this.lastTakeMillis = nowMillis - PROBE_MILLIS;
+        this.pausedUntilMillis = nowMillis;
+    }
+
+    /** Someone waits for the rows that are replicated now. */
+    public void hurry() {
+        urgent = true;
+    }
+
+    public boolean isEmpty() {
+        return seals.isEmpty();
+    }
+
+    public boolean shouldTake(Load load, long nowMillis) {
+        long waitingBytes =
+                load.tableBytes() - seals.stream().mapToLong(seal -> seal.bytes).sum();
+        rowsSinceMillis = waitingBytes > 0 ? Math.min(rowsSinceMillis, nowMillis) : NEVER;
+        long restMillis = nowMillis - lastTakeMillis;
+        if (seals.size() >= MAX_IN_FLIGHT || nowMillis < pausedUntilMillis) {
+            return false;
+        }
+        if (urgent && (seals.isEmpty() || restMillis >= settings.sealGapMillis())) {
+            return true;
+        }
+        if (waitingBytes <= 0) {
+            return seals.isEmpty() && restMillis >= PROBE_MILLIS;
+        }
+        // Under pressure, a table with a small share of the backlog would only make tiny files.
+        boolean relieves =
+                waitingBytes >= load.nodeBytes() / MAX_IN_FLIGHT || (seals.isEmpty() && restMillis >= PROBE_MILLIS);
+        return waitingBytes >= settings.sealMaxBytes()
+                || nowMillis - rowsSinceMillis >= settings.sealIntervalMillis()
+                || (load.pressure() >= PRESSURE && relieves);
+    }
+
+    /** By partition, where the next seal starts if that is beyond the durable end. */
+    public Map<Integer, LogMark> marks() {
+        Map<Integer, LogMark> marks = new HashMap<>();
+        seals.forEach(seal -> seal.spans.forEach(span -> marks.put(span.partition(), span.to())));
+        return marks;
+    }
+
+    /** Records what was taken from the log, which may be nothing, and returns the seal's ID. */
+    public long taken(List<Change.Span> spans, long bytes, long nowMillis) {
+        lastTakeMillis = nowMillis;
+        rowsSinceMillis = NEVER;
+        // A take that was cut short by size may have left behind the rows that someone waits for.
+        urgent &= bytes >= settings.sealMaxBytes() / 2;
+        if (!spans.isEmpty()) {
+            seals.add(new Seal(++lastId, spans, bytes));
+        }
+        return lastId;
+    }
+
+    public boolean isWanted(long sealId) {
+        return find(sealId).isPresent();
+    }
+
+    public void uploaded(long sealId, Change.Append append) {
+        find(sealId).ifPresent(seal -> seal.uploaded = append);
+    }
+
+    /** The seal's file could not be made. */
+    public void failed(long sealId, long nowMillis) {
+        if (isWanted(sealId)) {
+            seals.removeIf(seal -> seal.id >= sealId);
+            urgent = true;
+            pausedUntilMillis = nowMillis + PROBE_MILLIS;
+        }
+    }
+
+    /** The seals to send to the committer now, in order. */
+    public List<Attempt> toSend(long nowMillis) {
+        List<Attempt> attempts = new ArrayList<>(0);
+        for (Seal seal : seals) {
+            if (seal.uploaded == null || nowMillis < pausedUntilMillis) {
+                break;
+            }
+            if (!seal.sent) {
+                seal.sent = true;
+                attempts.add(new Attempt(seal.id, round, seal.uploaded));
+            }
+        }
+        return attempts;
+    }
+
+    public void answered(Attempt attempt, long version) {
+        if (attempt.round() == round) {
+            find(attempt.sealId()).ifPresent(seal -> seal.answeredVersion = version);
+        }
+    }
+
+    public void unanswered(Attempt attempt, long nowMillis) {
+        if (attempt.round() == round) {
+            sendAgain();
+            pausedUntilMillis = nowMillis + RETRY_MILLIS;
+        }
+    }
+
+    /** Forgets what was sent, since a seal that did not arrive would make those after it look like gaps. */
+    public void sendAgain() {
+        round++;
+        for (Seal seal : seals) {
+            seal.sent = false;
+            seal.answeredVersion = NEVER;
+        }
+    }
+
+    /** Settles seals against the newest known version, and returns how many were lost. */
+    public int settle(Root root) {
+        while (!seals.isEmpty() && covers(root, seals.getFirst())) {
+            seals.removeFirst();
+        }
+        if (seals.isEmpty() || seals.getFirst().answeredVersion > root.version()) {
+            return 0;
+        }
+        int lost = seals.size();
+        seals.clear();
+        urgent = true;
+        return lost;
+    }
+
+    private static boolean covers(Root root, Seal seal) {
+        return seal.spans.stream().allMatch(span -> span.to().recordNumber() <= root.recordNumbers()[span.partition()]);
+    }
+
+    private Optional<Seal> find(long sealId) {
+        return seals.stream().filter(seal -> seal.id == sealId).findFirst();
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidewater.lake.seal;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Turns taken records into an uploaded file. It serves all tables on a node. */
+public final class SealWriter implements AutoCloseable {
+    private static final long RETRY_MILLIS = 500;
+
+    /** Someone is likely to be waiting for a file as small as this. */
+    private static final long URGENT_BYTES = 4 << 20;
+
+    private final ParquetFiles parquet;
+    private final Uploader uploader;
+    private final ExecutorService encoders;
+    private final LongAdder files;
+    private final LongAdder rows;
+    private final LongAdder bytes;
+
+    public SealWriter(NodeContext node, ParquetFiles parquet, Uploader uploader) {
+        this.parquet = parquet;
+        this.uploader = uploader;
+        this.encoders = Tasks.pool("lake-seal", Math.clamp(node.cores() / 2, 2, 4));
+        this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
+        this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
+        this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
+    }
+
+    /**
+     * Blocks until the rows are in the store, however long an outage lasts, or until they are no longer wanted. It
+     * closes them as soon as they are in a local file. Returns null if there are none.
+     */
+    @Nullable
+    DataFile write(TableDefinition table, HotRows hot, LongSupplier basis, BooleanSupplier wanted) {
+        long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
+        if (rowCount == 0) {
+            hot.close();
+            return null;
+        }
+        ParquetFiles.Written written = Deadline.afterMillis(Integer.MAX_VALUE)
+                .await(CompletableFuture.supplyAsync(() -> encode(table, hot), encoders));
+        try {
+            if (written.rowCount() != rowCount) {
+                throw new IllegalStateException(
+                        "A seal of %d rows made a file of %d".formatted(rowCount, written.rowCount()));
+            }
+            DataFile file = upload(table.id(), written, basis, wanted);
+            files.increment();
+            rows.add(rowCount);
+            bytes.add(file.sizeBytes());
+            return file;
+        } finally {
+            Uploader.discard(written);
+        }
+    }
+
+    private ParquetFiles.Written encode(TableDefinition table, HotRows hot) {
+        try (hot) {
+            return parquet.seal(table, hot);
+        }
+    }
+
+    private DataFile upload(long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted) {
+        ObjectStore.Priority priority =
+                written.sizeBytes() <= URGENT_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+        while (true) {
+            try {
+                return uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient() || !wanted.getAsBoolean()) {
+                    throw e;
+                }
+                Tasks.backOff(RETRY_MILLIS);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Tasks.stop(encoders);
+    }
+}

@@ -1,0 +1,216 @@
+package io.tidewater.lake.seal;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.SealSource;
+import io.tidewater.spi.log.Unsealed;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
+public final class TableSealer implements AutoCloseable {
+    private static final long BUSY_TICK_MILLIS = 20;
+    private static final long IDLE_TICK_MILLIS = 500;
+    private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
+
+    /** What all of a node's sealers share. */
+    public record Services(
+            NodeContext node,
+            Cluster cluster,
+            NodeCatalog catalog,
+            SealSource source,
+            SealWriter writer,
+            LakeSettings settings,
+            Tasks tasks) {}
+
+    private final Services services;
+    private final long tableId;
+    private final long incarnation;
+    private final Loop loop;
+    private final LongAdder lostSeals;
+
+    /** Outcomes from other threads: at most a few for each seal in flight. */
+    private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
+
+    private final AtomicBoolean hurried = new AtomicBoolean();
+    private final AtomicBoolean idle = new AtomicBoolean();
+    private volatile boolean closed;
+
+    // Owned by the loop.
+    private final SealQueue queue;
+    private @Nullable TablePlacement placement;
+    private long markedVersion;
+
+    /** The newest revision that a file was written under. */
+    private long revision;
+
+    public TableSealer(Services services, long tableId, long incarnation) {
+        this.services = services;
+        this.tableId = tableId;
+        this.incarnation = incarnation;
+        this.queue = new SealQueue(services.settings(), Tasks.nowMillis());
+        this.lostSeals = services.node().metrics().counter("lake_lost_seals_total", "Seals that the committer refused");
+        this.loop = new Loop("Sealing table " + tableId);
+        loop.start(services.tasks(), this::step);
+    }
+
+    public void sealNow() {
+        hurried.set(true);
+        loop.wake();
+    }
+
+    /** The catalog or the cluster has changed. */
+    public void wake() {
+        loop.wake();
+    }
+
+    /** The log has moved. This comes very often, so a busy sealer goes by its own tick. */
+    public void onProgress() {
+        if (idle.get() && idle.getAndSet(false)) {
+            loop.wake();
+        }
+    }
+
+    private long step() {
+        for (Runnable outcome = inbox.poll(); outcome != null; outcome = inbox.poll()) {
+            outcome.run();
+        }
+        ClusterState state = services.cluster().state();
+        TablePlacement latest = state.tables().get(tableId);
+        KnownVersion known = services.catalog().newest(tableId);
+        if (latest == null || known == null || state.incarnation() != incarnation) {
+            return IDLE_TICK_MILLIS;
+        }
+        catchUp(latest, known.root());
+        if (hurried.getAndSet(false)) {
+            queue.hurry();
+        }
+        queue.toSend(Tasks.nowMillis()).forEach(attempt -> send(attempt, latest.committer()));
+
+        // Raised before the backlog is read, so that progress in between is not slept through.
+        idle.set(queue.isEmpty());
+        SealQueue.Load load = load(state);
+        // During an outage the backlog waits in the log, so that it drains in large files afterward.
+        boolean blocked =
+                !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
+        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take()) {
+            return 0;
+        }
+        if (load.tableBytes() == 0 && queue.isEmpty()) {
+            return IDLE_TICK_MILLIS;
+        }
+        idle.set(false);
+        return BUSY_TICK_MILLIS;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Cluster states share the parts that have not changed.
+    private void catchUp(TablePlacement latest, Root root) {
+        if (placement != null && placement.committerTerm() != latest.committerTerm()) {
+            queue.sendAgain();
+        }
+        int lost = queue.settle(root);
+        lostSeals.add(lost);
+        if (lost > 0 || root.version() != markedVersion || latest != placement) {
+            services.source().markDurable(tableId, root.ends());
+            markedVersion = root.version();
+        }
+        placement = latest;
+    }
+
+    private SealQueue.Load load(ClusterState state) {
+        SealSource source = services.source();
+        long tableBytes = source.backlogBytes(tableId);
+        long nodeBytes = tableBytes == 0
+                ? 0
+                : state.tables().keySet().stream()
+                        .mapToLong(source::backlogBytes)
+                        .sum();
+        return new SealQueue.Load(tableBytes, nodeBytes, source.pressure());
+    }
+
+    /** Returns whether the log had anything. */
+    private boolean take() {
+        Unsealed unsealed = Deadline.afterMillis(Integer.MAX_VALUE)
+                .await(services.source()
+                        .unsealed(tableId, queue.marks(), services.settings().sealMaxBytes()));
+        // Read after the take, so that the schema is no older than any batch's.
+        ClusterState state = services.cluster().state();
+        TablePlacement latest = state.tables().get(tableId);
+        List<Change.Span> spans = Change.Span.of(unsealed.deltas());
+        if (spans.isEmpty() || latest == null || state.incarnation() != incarnation) {
+            unsealed.close();
+            queue.taken(List.of(), 0, Tasks.nowMillis());
+            return false;
+        }
+        long bytes = unsealed.rows().batches().stream()
+                .mapToLong(TableSealer::sizeBytes)
+                .sum();
+        long sealId = queue.taken(spans, bytes, Tasks.nowMillis());
+        revision = latest.definition().revision();
+        services.tasks().execute(() -> write(sealId, latest.definition(), spans, unsealed));
+        return true;
+    }
+
+    private static long sizeBytes(HotBatch hot) {
+        return (long) hot.batch().sizeBytes()
+                * hot.rowCount()
+                / Math.max(1, hot.batch().rowCount());
+    }
+
+    private void write(long sealId, TableDefinition table, List<Change.Span> spans, Unsealed unsealed) {
+        try {
+            DataFile file = services.writer().write(table, unsealed.rows(), this::knownVersion, () -> !closed);
+            Change.Append append = new Change.Append(spans, StateCodec.encode(unsealed.deltas()), file);
+            post(() -> queue.uploaded(sealId, append));
+        } catch (RuntimeException e) {
+            Loop.report("Sealing table " + table.name(), e);
+            post(() -> queue.failed(sealId, Tasks.nowMillis()));
+        }
+    }
+
+    private long knownVersion() {
+        KnownVersion known = services.catalog().newest(tableId);
+        return known == null ? 0 : known.version();
+    }
+
+    private void send(SealQueue.Attempt attempt, String committer) {
+        Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, attempt.append());
+        services.node()
+                .peers()
+                .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)
+                .whenComplete((verdict, failure) -> post(
+                        failure == null
+                                ? () -> queue.answered(attempt, verdict.version())
+                                : () -> queue.unanswered(attempt, Tasks.nowMillis())));
+    }
+
+    private void post(Runnable outcome) {
+        inbox.add(outcome);
+        loop.wake();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        loop.close();
+    }
+}

@@ -1,0 +1,210 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.DataFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Hands one table's merges to the query nodes and commits their results, and applies retention. */
+final class Compactor implements AutoCloseable {
+    private static final long ROUND_MILLIS = 250;
+    private static final long IDLE_ROUND_MILLIS = 1_000;
+    private static final int JOBS_PER_LANE = 2;
+    private static final long FAILED_WORKER_MILLIS = 1_000;
+    private static final int MAX_EXPIRED_FILES = 10_000;
+
+    private record Running(
+            MergePolicy.Job job, String worker, long basis, CompletableFuture<?> call, CompletableFuture<?> done) {}
+
+    private final Duty duty;
+    private final MergePolicy policy;
+    private final Loop loop;
+    private volatile long debtBytes;
+    private volatile long oldestBasis = Long.MAX_VALUE;
+
+    // Owned by the loop.
+    private final List<Running> running = new ArrayList<>();
+    private final Map<String, Long> failedAtMillis = new HashMap<>();
+
+    /** By manifest, the files that are not settled. */
+    private Map<String, List<FileEntry>> unsettled = Map.of();
+
+    Compactor(Duty duty) {
+        this.duty = duty;
+        this.policy = new MergePolicy(duty.settings());
+        this.loop = new Loop("Compacting table " + duty.tableId());
+        Loop.Step round = duty.pinned(this::round);
+        loop.start(duty.tasks(), () -> {
+            // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
+            reap();
+            return round.run();
+        });
+    }
+
+    /** The bytes that the merges which are due or running have to read. */
+    long debtBytes() {
+        return debtBytes;
+    }
+
+    /** No running merge writes files with a basis below this. */
+    long oldestBasis() {
+        return oldestBasis;
+    }
+
+    private void reap() {
+        Map<String, Member> members = duty.cluster().state().members();
+        for (Running job : List.copyOf(running)) {
+            Member worker = members.get(job.worker());
+            if (worker == null || worker.state() == Member.State.DOWN || worker.state() == Member.State.GONE) {
+                job.call().completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "The worker is down"));
+            }
+            if (job.done().isDone()) {
+                running.remove(job);
+                if (job.done().isCompletedExceptionally()) {
+                    Loop.report("A merge on node " + job.worker(), job.done().exceptionNow());
+                    failedAtMillis.put(job.worker(), Tasks.nowMillis());
+                }
+            }
+        }
+        failedAtMillis.values().removeIf(atMillis -> Tasks.nowMillis() - atMillis >= FAILED_WORKER_MILLIS);
+    }
+
+    private long round(KnownVersion version) {
+        Root root = version.root();
+        Set<String> busy = new HashSet<>();
+        running.forEach(job -> job.job().inputs().forEach(input -> busy.add(input.key())));
+        List<MergePolicy.Job> jobs = new ArrayList<>();
+        for (FileEntry entry : applyRetention(version, busy)) {
+            busy.add(entry.key());
+            jobs.add(policy.job(root, List.of(entry)));
+        }
+        if (duty.settings().compactionEnabled()) {
+            List<FileEntry> free = unsettledFiles(version)
+                    .filter(entry -> !busy.contains(entry.key()))
+                    .toList();
+            long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
+            jobs.addAll(0, policy.plan(root, free, today, Tasks.nowMillis()));
+        }
+        debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
+                .mapToLong(MergePolicy.Job::bytes)
+                .sum();
+        if (!duty.catalog().store().objects().isKnownDown()) {
+            jobs.forEach(job -> chooseWorker(job).ifPresent(worker -> start(root, job, worker)));
+        }
+        oldestBasis = running.stream().mapToLong(Running::basis).min().orElse(Long.MAX_VALUE);
+        boolean active = !running.isEmpty()
+                || System.currentTimeMillis() - root.snapshot().timestampMillis() < 5 * IDLE_ROUND_MILLIS;
+        return active ? ROUND_MILLIS : IDLE_ROUND_MILLIS;
+    }
+
+    private Stream<FileEntry> unsettledFiles(KnownVersion version) {
+        Map<String, List<FileEntry>> last = unsettled;
+        Map<String, List<FileEntry>> now = new HashMap<>();
+        Deadline deadline = Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS);
+        for (ManifestRef ref : version.root().manifests()) {
+            if (!ref.shelf().settled()) {
+                now.put(
+                        ref.key(),
+                        Objects.requireNonNullElseGet(last.get(ref.key()), () -> version.entries(ref, deadline)));
+            }
+        }
+        unsettled = now;
+        return now.values().stream().flatMap(List::stream);
+    }
+
+    /** Raises the floor and removes the files below it. Returns those that must be rewritten, since they straddle it. */
+    private List<FileEntry> applyRetention(KnownVersion version, Set<String> busy) {
+        Root root = version.root();
+        Column time = root.table().timeColumn().orElse(null);
+        long floorMicros = Retention.targetMicros(root, System.currentTimeMillis());
+        if (time == null || floorMicros == Cut.NO_FLOOR) {
+            return List.of();
+        }
+        List<FileEntry> old = version.stream(
+                        root.manifests().stream()
+                                .filter(ref -> Retention.mayReachBelow(ref, floorMicros))
+                                .toList(),
+                        entry -> Retention.reachesBelow(entry, time, floorMicros) && !busy.contains(entry.key()),
+                        Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS))
+                .limit(MAX_EXPIRED_FILES)
+                .toList();
+        List<FileEntry> expired = old.stream()
+                .filter(entry -> Retention.liesBelow(entry, time, floorMicros))
+                .toList();
+        if (!expired.isEmpty() || (!old.isEmpty() && floorMicros > root.floor().micros())) {
+            duty.committer().commit(new Change.Expire(floorMicros, expired));
+            old.forEach(entry -> busy.add(entry.key()));
+            return List.of();
+        }
+        return old.stream()
+                .filter(entry -> !Retention.isTrimmed(entry, root.floor()))
+                .toList();
+    }
+
+    /** The least busy query node, and among those the one that is likely to have the most of the input cached. */
+    private Optional<String> chooseWorker(MergePolicy.Job job) {
+        Map<String, Long> load = running.stream()
+                .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))
+                .collect(Collectors.groupingBy(Running::worker, Collectors.counting()));
+        Map<String, Long> cachedBytes = job.inputs().stream()
+                .map(FileEntry::file)
+                .collect(Collectors.groupingBy(DataFile::writer, Collectors.summingLong(DataFile::sizeBytes)));
+        List<Member> members = duty.cluster().state().members().values().stream()
+                .filter(member -> member.state() == Member.State.UP)
+                .toList();
+        boolean anyQueryNode =
+                members.stream().anyMatch(member -> member.roles().contains(Member.Role.QUERY));
+        return members.stream()
+                .filter(member -> !anyQueryNode || member.roles().contains(Member.Role.QUERY))
+                .map(Member::id)
+                .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !failedAtMillis.containsKey(id))
+                .min(Comparator.<String>comparingLong(id -> load.getOrDefault(id, 0L))
+                        .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
+                        .thenComparingInt(
+                                id -> Objects.hash(id, job.inputs().getFirst().key())));
+    }
+
+    private void start(Root root, MergePolicy.Job job, String worker) {
+        CompletableFuture<MergeWorker.Merged> call = duty.node()
+                .peers()
+                .call(
+                        worker,
+                        MergeWorker.MERGE,
+                        new MergeWorker.Order(root.table(), root.version(), job),
+                        2 * Uploader.timeoutMillis(job.bytes()));
+        CompletableFuture<Committer.Verdict> done =
+                call.thenCompose(merged -> duty.committer().submit(new Change.Replace(job.inputs(), merged.outputs())));
+        running.add(new Running(job, worker, root.version(), call, done));
+        done.thenRun(loop::wake);
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

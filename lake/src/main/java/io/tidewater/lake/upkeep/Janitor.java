@@ -1,0 +1,107 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Deletes the objects of dropped tables. The running node with the lowest ID looks for them, as does one that drops. */
+public final class Janitor implements AutoCloseable {
+    private final NodeContext node;
+    private final Cluster cluster;
+    private final TableStore store;
+    private final LakeSettings settings;
+    private final Loop loop = new Loop("Deleting dropped tables");
+    private final AtomicBoolean asked = new AtomicBoolean();
+
+    // Owned by the loop.
+    private final Map<Long, Dropped> tables = new HashMap<>();
+
+    private static final class Dropped {
+        final PinSurvey pins;
+        long notBeforeMillis;
+
+        Dropped(PinSurvey pins, long notBeforeMillis) {
+            this.pins = pins;
+            this.notBeforeMillis = notBeforeMillis;
+        }
+    }
+
+    public Janitor(NodeContext node, Cluster cluster, ObjectStore store, LakeSettings settings, Tasks tasks) {
+        this.node = node;
+        this.cluster = cluster;
+        this.store = new TableStore(store.at(ObjectStore.Priority.BACKGROUND));
+        this.settings = settings;
+        loop.start(tasks, this::round);
+    }
+
+    public void onDrop() {
+        asked.set(true);
+        loop.wake();
+    }
+
+    private long round() {
+        if (asked.getAndSet(false) || isLowestNode()) {
+            long notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
+            store.forEachPage(
+                    Keys.DROPPED,
+                    Duty.STORE_TIMEOUT_MILLIS,
+                    keys -> keys.forEach(key -> tables.computeIfAbsent(
+                            Keys.tableOfDropped(key),
+                            id -> new Dropped(new PinSurvey(id, node.peers(), cluster, settings), notBeforeMillis))));
+        }
+        tables.entrySet().removeIf(table -> purge(table.getKey(), table.getValue()));
+        return tables.isEmpty() ? settings.sweepIntervalMillis() : Math.clamp(settings.graceMillis() / 4, 50, 5_000);
+    }
+
+    /** Returns whether the table is finished with: a listing, a grace period after the last deletion, found nothing. */
+    private boolean purge(long tableId, Dropped table) {
+        if (Tasks.nowMillis() < table.notBeforeMillis
+                || !table.pins.ask(NodeCatalog.PinQuery.DROPPED, Long.MAX_VALUE).isEmpty()) {
+            return false;
+        }
+        AtomicBoolean found = new AtomicBoolean();
+        store.forEachPage(Keys.table(tableId), Duty.STORE_TIMEOUT_MILLIS, keys -> {
+            List<String> objects = keys.stream().filter(Keys::isVersioned).toList();
+            if (!objects.isEmpty()) {
+                found.set(true);
+                delete(objects);
+            }
+        });
+        table.notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
+        if (!found.get()) {
+            delete(List.of(Keys.dropped(tableId)));
+        }
+        return !found.get();
+    }
+
+    private void delete(List<String> keys) {
+        store.objects().delete(keys, Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS));
+    }
+
+    private boolean isLowestNode() {
+        return cluster.state().members().values().stream()
+                .filter(member -> member.state() == Member.State.UP)
+                .map(Member::id)
+                .min(Comparator.naturalOrder())
+                .equals(Optional.of(node.nodeId()));
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,157 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.lake.DataFile;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Chooses which files of one table to merge. It does no I/O and reads no clock. One thread owns it.
+ *
+ * <p>Files are merged within a group: one day's, or the unsplit ones. A merge takes a group's smallest files, and only
+ * if it makes even the largest of them several times larger. So a row is rewritten a logarithmic number of times on its
+ * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old days
+ * under a backfill wait for many more. A group that has gone quiet is tidied up at a small, fixed rate of work.
+ */
+public final class MergePolicy {
+    private static final int OLD_DAY_FAN_IN = 24;
+    private static final int MAX_INPUTS = 256;
+
+    /** Below this, opening a file costs more than its rows do, so all count as this size. */
+    private static final long TINY_ROWS = 8_192;
+
+    /** A merge splits by day only if that leaves files of about this many rows. */
+    private static final long MIN_ROWS_PER_DAY = 50_000;
+
+    private static final long QUIET_MILLIS = 3_000;
+    private static final long QUIET_ROWS_PER_MILLI = 50;
+
+    /** Longer than the usual time between seals, so a trickle is not rewritten file by file. */
+    private static final long LONE_FILE_MILLIS = 30_000;
+
+    /**
+     * @param day of every output, unless {@code splitByDay}
+     * @param floorMicros rows below this are left out
+     */
+    public record Job(List<FileEntry> inputs, boolean splitByDay, int day, long floorMicros) {
+        public long bytes() {
+            return inputs.stream().mapToLong(input -> input.file().sizeBytes()).sum();
+        }
+
+        public long rows() {
+            return inputs.stream().mapToLong(input -> input.file().rowCount()).sum();
+        }
+    }
+
+    private record Activity(long sourceVersion, long sinceMillis) {}
+
+    private final LakeSettings settings;
+    private Map<Integer, Activity> activity = Map.of();
+
+    public MergePolicy(LakeSettings settings) {
+        this.settings = settings;
+    }
+
+    /**
+     * The merges that are due, the most useful first. No two share a file.
+     *
+     * @param files those that are not settled, and not part of a running merge
+     * @param today by the wall clock, which only tells recent days from old ones
+     */
+    public List<Job> plan(Root root, Collection<FileEntry> files, long today, long nowMillis) {
+        Map<Integer, List<FileEntry>> groups =
+                files.stream().collect(Collectors.groupingBy(FileEntry::day, TreeMap::new, Collectors.toList()));
+        int newestDay =
+                groups.keySet().stream().mapToInt(Integer::intValue).max().orElse(0);
+        Map<Integer, Activity> seen = new HashMap<>();
+        List<Job> jobs = new ArrayList<>();
+        groups.forEach((day, group) -> {
+            long sourceVersion =
+                    group.stream().mapToLong(FileEntry::sourceVersion).max().orElseThrow();
+            Activity last = activity.get(day);
+            Activity now = last != null && last.sourceVersion() >= sourceVersion
+                    ? last
+                    : new Activity(sourceVersion, nowMillis);
+            seen.put(day, now);
+            boolean recent = day == FileEntry.UNSPLIT || day == newestDay || day == today;
+            int fanIn = recent ? settings.fanIn() : Math.max(settings.fanIn(), OLD_DAY_FAN_IN);
+            planGroup(root, group, fanIn, nowMillis - now.sinceMillis(), jobs);
+        });
+        activity = seen;
+        jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));
+        return jobs;
+    }
+
+    private void planGroup(Root root, List<FileEntry> group, int fanIn, long quietMillis, List<Job> jobs) {
+        List<FileEntry> rest = group.stream()
+                .sorted(Comparator.comparingLong(entry -> entry.file().rowCount()))
+                .toList();
+        for (int count = dueCount(rest, fanIn, quietMillis); count > 0; count = dueCount(rest, fanIn, quietMillis)) {
+            jobs.add(job(root, List.copyOf(rest.subList(0, count))));
+            rest = rest.subList(count, rest.size());
+        }
+        for (FileEntry lone : rest) {
+            if (lone.day() == FileEntry.UNSPLIT) {
+                Job job = job(root, List.of(lone));
+                boolean gainsDay = job.splitByDay() || job.day() != FileEntry.UNSPLIT;
+                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= LONE_FILE_MILLIS)) {
+                    jobs.add(job);
+                }
+            }
+        }
+    }
+
+    /** How many of these files, from the smallest on, are due to be merged. */
+    private int dueCount(List<FileEntry> ascending, int fanIn, long quietMillis) {
+        int due = 0;
+        long bytes = 0;
+        long totalRows = 0;
+        for (int count = 1; count <= ascending.size(); count++) {
+            DataFile largest = ascending.get(count - 1).file();
+            long rows = Math.max(TINY_ROWS, largest.rowCount());
+            bytes += largest.sizeBytes();
+            totalRows += rows;
+            if (count > MAX_INPUTS || bytes > settings.targetFileBytes()) {
+                return count > 2 ? count - 1 : 0;
+            }
+            boolean grows = count >= fanIn && totalRows >= (fanIn - 1) * rows;
+            boolean tidies = quietMillis >= QUIET_MILLIS
+                    && 2 * totalRows >= 3 * rows
+                    && totalRows - count * TINY_ROWS <= quietMillis * QUIET_ROWS_PER_MILLI;
+            if (grows || tidies) {
+                due = count;
+            }
+        }
+        return due;
+    }
+
+    /** A merge of files of one group. */
+    public Job job(Root root, List<FileEntry> inputs) {
+        long floorMicros = root.floor().micros();
+        Job whole = new Job(inputs, false, inputs.getFirst().day(), floorMicros);
+        Column time = root.table().timeColumn().orElse(null);
+        if (time == null || whole.day() != FileEntry.UNSPLIT) {
+            return whole;
+        }
+        Bounds.Times times = inputs.stream()
+                .map(input -> Bounds.times(input.file(), time))
+                .reduce(Bounds.Times::with)
+                .orElseThrow();
+        long days = times.lastDay() - times.firstDay() + 1;
+        if (days == 1 && !times.mayHaveNulls()) {
+            return new Job(inputs, false, (int) times.firstDay(), floorMicros);
+        }
+        boolean split = whole.rows() / days >= MIN_ROWS_PER_DAY || whole.bytes() >= settings.settledBytes();
+        return new Job(inputs, split, FileEntry.UNSPLIT, floorMicros);
+    }
+}

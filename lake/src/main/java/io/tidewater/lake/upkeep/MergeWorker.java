@@ -1,0 +1,163 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.commit.Uploader;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long. */
+public final class MergeWorker implements AutoCloseable {
+    private static final long LARGE_ROWS = 12_000_000;
+    private static final long LARGE_BYTES = 160 << 20;
+
+    /** For each thread: one job at work, one fetching or uploading, and one waiting. */
+    private static final int JOBS_PER_THREAD = 3;
+
+    /** {@code basis} is the version at which the job was planned. */
+    record Order(TableDefinition table, long basis, MergePolicy.Job job) {}
+
+    record Merged(List<FileEntry> outputs) {}
+
+    static final Method<Order, Merged> MERGE =
+            Method.of(304, "lake.merge", Method.Lane.BULK, Order.class, Merged.class);
+
+    private record Lane(ExecutorService threads, Semaphore room) {
+        Lane(String name, int threads) {
+            this(Tasks.pool(name, threads), new Semaphore(threads * JOBS_PER_THREAD));
+        }
+    }
+
+    private final FileCache cache;
+    private final ParquetFiles parquet;
+    private final Uploader uploader;
+    private final long targetFileBytes;
+    private final Tasks tasks;
+    private final Lane small;
+    private final Lane large;
+    private final LongAdder rows;
+    private final LongAdder bytes;
+    private final LongAdder millis;
+
+    public MergeWorker(
+            NodeContext node,
+            FileCache cache,
+            ParquetFiles parquet,
+            Uploader uploader,
+            LakeSettings settings,
+            Tasks tasks) {
+        this.cache = cache;
+        this.parquet = parquet;
+        this.uploader = uploader;
+        this.targetFileBytes = settings.targetFileBytes();
+        this.tasks = tasks;
+        int threads = Math.clamp(node.cores() / 8, 1, 2);
+        this.small = new Lane("lake-merge-small", threads);
+        this.large = new Lane("lake-merge-large", threads);
+        this.rows = node.metrics().counter("lake_merged_rows_total", "Rows written by compaction on this node");
+        this.bytes = node.metrics().counter("lake_merged_bytes_total", "Bytes written by compaction on this node");
+        this.millis = node.metrics().counter("lake_merge_milliseconds_total", "Time spent writing them");
+        node.peers().serve(MERGE, (order, _) -> accept(order));
+    }
+
+    static boolean isLarge(MergePolicy.Job job) {
+        return job.rows() >= LARGE_ROWS || job.bytes() >= LARGE_BYTES;
+    }
+
+    private CompletableFuture<Merged> accept(Order order) {
+        Lane lane = isLarge(order.job()) ? large : small;
+        if (!lane.room().tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another merge"));
+        }
+        return tasks.supply(() -> run(order, lane))
+                .whenComplete((_, _) -> lane.room().release());
+    }
+
+    private Merged run(Order order, Lane lane) {
+        MergePolicy.Job job = order.job();
+        int level = 1
+                + job.inputs().stream()
+                        .mapToInt(input -> input.file().level())
+                        .max()
+                        .orElseThrow();
+        List<ParquetFiles.Written> written = write(order, lane);
+        try {
+            long lostRows = job.rows()
+                    - written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
+            if (lostRows < 0 || (lostRows > 0 && job.floorMicros() == Cut.NO_FLOOR)) {
+                throw new IllegalStateException(
+                        "A merge of %d rows wrote %d".formatted(job.rows(), job.rows() - lostRows));
+            }
+            List<ParquetFiles.Written> withRows =
+                    written.stream().filter(file -> file.rowCount() > 0).toList();
+            return new Merged(Tasks.inParallel(withRows, file -> {
+                int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
+                DataFile uploaded = uploader.upload(
+                        order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
+                rows.add(file.rowCount());
+                bytes.add(file.sizeBytes());
+                return new FileEntry(uploaded, day, 0, 0);
+            }));
+        } finally {
+            written.forEach(Uploader::discard);
+        }
+    }
+
+    private List<ParquetFiles.Written> write(Order order, Lane lane) {
+        MergePolicy.Job job = order.job();
+        Deadline deadline = Deadline.afterMillis(Uploader.timeoutMillis(job.bytes()));
+        Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
+        try {
+            List<Path> paths = Tasks.inParallel(job.inputs(), input -> {
+                FileCache.Lease lease = cache.open(input.key(), input.file().sizeBytes(), deadline);
+                leases.add(lease);
+                return lease.path();
+            });
+            return Deadline.afterMillis(Integer.MAX_VALUE)
+                    .await(CompletableFuture.supplyAsync(() -> merge(order, paths), lane.threads()));
+        } finally {
+            leases.forEach(FileCache.Lease::close);
+        }
+    }
+
+    private List<ParquetFiles.Written> merge(Order order, List<Path> paths) {
+        long startMillis = Tasks.nowMillis();
+        try {
+            return parquet.merge(
+                    order.table(),
+                    paths,
+                    new ParquetFiles.Merge(
+                            order.job().splitByDay(),
+                            targetFileBytes,
+                            order.job().floorMicros()));
+        } finally {
+            millis.add(Tasks.nowMillis() - startMillis);
+        }
+    }
+
+    @Override
+    public void close() {
+        Tasks.stop(small.threads());
+        Tasks.stop(large.threads());
+    }
+}

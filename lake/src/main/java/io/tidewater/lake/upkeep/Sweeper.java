@@ -1,0 +1,124 @@
+package io.tidewater.lake.upkeep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.Retired;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Lists a table's objects to find those that the current version does not name: what failed uploads and commits left,
+ * and what an earlier committer had not deleted yet. One that a commit could still add is first condemned in the
+ * catalog, once two sweeps have seen it.
+ */
+final class Sweeper implements AutoCloseable {
+    private static final int MAX_SUSPECTS = 100_000;
+
+    /** Sweeps of a huge table take at most one part in this many of the time. */
+    private static final int REST_FACTOR = 50;
+
+    /** A table that has not changed is still swept once in this many intervals, for PUTs that landed very late. */
+    private static final int MAX_SKIPPED = 60;
+
+    private final Duty duty;
+    private final Garbage garbage;
+    private final LongSupplier oldestRunningBasis;
+    private final Loop loop;
+
+    // Owned by the loop.
+    private Set<String> suspects = Set.of();
+    private long sweptVersion;
+    private int skipped;
+
+    Sweeper(Duty duty, Garbage garbage, LongSupplier oldestRunningBasis) {
+        this.duty = duty;
+        this.garbage = garbage;
+        this.oldestRunningBasis = oldestRunningBasis;
+        this.loop = new Loop("Sweeping table " + duty.tableId());
+        loop.start(duty.tasks(), duty.pinned(this::round));
+    }
+
+    private long round(KnownVersion version) {
+        long intervalMillis = duty.settings().sweepIntervalMillis();
+        // The wait doubles while nothing changes.
+        if (version.version() == sweptVersion
+                && suspects.isEmpty()
+                && Integer.bitCount(++skipped) > 1
+                && skipped % MAX_SKIPPED != 0) {
+            return intervalMillis;
+        }
+        long startMillis = Tasks.nowMillis();
+        Set<String> unnamed = sweep(version);
+        long elapsedMillis = Tasks.nowMillis() - startMillis;
+        long condemnBelow = unnamed.stream()
+                .filter(suspects::contains)
+                .mapToLong(key -> Math.min(Keys.version(key) + 1, oldestRunningBasis.getAsLong()))
+                .max()
+                .orElse(0);
+        suspects = unnamed;
+        if (version.version() != sweptVersion) {
+            sweptVersion = version.version();
+            skipped = 0;
+        }
+        if (condemnBelow > version.root().condemnedBelow()) {
+            duty.committer().commit(new Change.Condemn(condemnBelow));
+        }
+        return Math.max(intervalMillis, REST_FACTOR * elapsedMillis);
+    }
+
+    /** Adds the condemned objects to the garbage, and returns the others that this version does not name. */
+    private Set<String> sweep(KnownVersion version) {
+        Root root = version.root();
+        // Hashes keep millions of names small. A collision only spares an object.
+        long[] named = Stream.concat(
+                        root.metadataKeys().stream(),
+                        version.stream(
+                                        root.manifests(),
+                                        _ -> true,
+                                        Deadline.afterMillis(60 * Duty.STORE_TIMEOUT_MILLIS))
+                                .map(FileEntry::key))
+                .mapToLong(Sweeper::hash)
+                .sorted()
+                .toArray();
+        Set<String> unnamed = new HashSet<>();
+        new TableStore(duty.backgroundStore())
+                .forEachPage(Keys.table(duty.tableId()), Duty.STORE_TIMEOUT_MILLIS, keys -> {
+                    for (String key : keys) {
+                        if (Arrays.binarySearch(named, hash(key)) >= 0
+                                || !Keys.isVersioned(key)
+                                || garbage.contains(key)) {
+                            continue;
+                        }
+                        if (Garbage.isCondemned(key, root)) {
+                            garbage.add(List.of(Retired.of(key)), root.version());
+                        } else if (unnamed.size() < MAX_SUSPECTS) {
+                            unnamed.add(key);
+                        }
+                    }
+                });
+        return unnamed;
+    }
+
+    private static long hash(String key) {
+        return UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).getLeastSignificantBits();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidewater.lake.upkeep;
+
+/** The background work that a table's committer directs. */
+public final class Upkeep implements AutoCloseable {
+    private final Garbage garbage;
+    private final Compactor compactor;
+    private final Checkpointer checkpointer;
+    private final Collector collector;
+    private final Sweeper sweeper;
+
+    /** The committer adds what its commits retire to {@code garbage}. */
+    public Upkeep(Duty duty, Garbage garbage) {
+        this.garbage = garbage;
+        this.compactor = new Compactor(duty);
+        this.checkpointer = new Checkpointer(duty);
+        this.collector = new Collector(duty, garbage);
+        this.sweeper = new Sweeper(duty, garbage, compactor::oldestBasis);
+    }
+
+    public long compactionDebtBytes() {
+        return compactor.debtBytes();
+    }
+
+    public int garbageObjects() {
+        return garbage.size();
+    }
+
+    @Override
+    public void close() {
+        compactor.close();
+        checkpointer.close();
+        collector.close();
+        sweeper.close();
+    }
+}

@@ -1,0 +1,231 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Cut;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Row;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpkeepTest {
+    private static final String[] HARD_COLLECTION = {
+        "gc.grace", "0ms", "gc.sweep_interval", "50ms", "catalog.snapshot_retention", "0ms"
+    };
+
+    @TempDir
+    Path directory;
+
+    private LakeCluster cluster;
+
+    private void start(TableDefinition table, String... settings) {
+        cluster = new LakeCluster(
+                directory,
+                3,
+                table,
+                Stream.concat(Stream.of(HARD_COLLECTION), Stream.of(settings)).toArray(String[]::new));
+        cluster.awaitDurable();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    private void writeFiles(int count) {
+        IntStream.range(0, count).forEach(file -> cluster.writeDurably(file % 3, file, file + 1));
+    }
+
+    private void awaitFiles(int count) {
+        await(
+                "there are %d files".formatted(count),
+                () -> cluster.currentFiles().size() == count);
+    }
+
+    @Test
+    void smallFilesOfAQuietTableBecomeOneAndTheRestIsDeleted() {
+        start(Tables.readings(3));
+        writeFiles(40);
+        awaitFiles(1);
+        cluster.awaitNoGarbage();
+        cluster.assertAllDurable();
+        assertThat(cluster.outside.current().snapshots()).hasSize(1);
+    }
+
+    @Test
+    void largeMergesSplitByDayAndOutsideReadersPruneByIt() {
+        start(Tables.readings(3), "compaction.target_bytes", "16KiB", "gc.grace", "1h");
+        for (int file = 0; file < 6; file++) {
+            cluster.writeDurably(
+                    0,
+                    LongStream.range(0, 30)
+                            .map(row -> (row % 3 - 1) * Tables.DAY + row)
+                            .toArray());
+        }
+        await("all files are split", () -> cluster.currentFiles().stream().allMatch(file -> file.level() > 0));
+        cluster.assertAllDurable();
+        var scan = cluster.outside.current().newScan().filter(Expressions.lessThan("ts", 0L));
+        assertThat(cluster.outside.rows(scan)).hasSize(60).allMatch(row -> row.timeMicros() < 0);
+    }
+
+    @Test
+    void stateSurvivesCompactionExpiryAndTheLossOfEveryNode() {
+        start(Tables.readings(3));
+        cluster.log.fence(1);
+        cluster.log.startEpoch(2);
+        writeFiles(80);
+        await(
+                "the state is checkpointed",
+                () -> !cluster.store.keys(Keys.table(Tables.ID) + "state/").isEmpty());
+        awaitFiles(1);
+        cluster.awaitNoGarbage();
+        cluster.close();
+        cluster.launch(0);
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void aPinOnAnyNodeKeepsItsFilesAndNoOthers() {
+        start(Tables.readings(3));
+        writeFiles(3);
+        List<String> held;
+        try (TableVersion version = cluster.pinCurrent(2)) {
+            held = cluster.files(version).stream().map(DataFile::key).toList();
+            writeFiles(20);
+            awaitFiles(1);
+            await(
+                    "only the pinned files and the merged one are left",
+                    () -> dataKeys().size() == held.size() + 1);
+            cluster.assertExact(version);
+        }
+        cluster.awaitNoGarbage();
+        assertThat(dataKeys()).doesNotContainAnyElementsOf(held);
+    }
+
+    @Test
+    void aNodeThatIsDownKeepsWhatItMayBeReadingUntilItIsGone() {
+        start(Tables.readings(2));
+        cluster.writeDurably(0, 1);
+        try (TableVersion version = cluster.pinCurrent(2)) {
+            cluster.kill(2);
+            cluster.publish();
+            IntStream.range(0, 40).forEach(file -> cluster.writeDurably(1, file));
+            awaitFiles(1);
+            await("newer garbage is deleted", () -> dataKeys().size() < 40);
+            cluster.assertExact(version);
+        }
+        cluster.setState(2, Member.State.GONE);
+        cluster.publish();
+        cluster.awaitNoGarbage();
+    }
+
+    @Test
+    void anOutsideReaderKeepsTheStableSnapshot() {
+        start(Tables.readings(3), "catalog.snapshot_retention", "1h");
+        writeFiles(10);
+        awaitFiles(1);
+        await("the small files are deleted", () -> dataKeys().size() == 1);
+        var table = cluster.outside.current();
+        assertThat(table.snapshots()).hasSize(2);
+        assertThat(cluster.outside.rows(table.newScan().useRef(MetadataJson.STABLE_TAG)))
+                .isEmpty();
+        assertThat(cluster.outside.rows(table.newScan())).hasSize(20);
+    }
+
+    @Test
+    void anUploadThatIsHeldPastItsCondemnationIsSealedAgain() {
+        start(Tables.readings(3));
+        CompletableFuture<String> uploaded = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        cluster.store.afterPut = key -> {
+            if (key.contains("/data/") && uploaded.complete(key)) {
+                release.join();
+            }
+        };
+        cluster.write(1, 1, 2, 3);
+        cluster.sealNow();
+        String key = deadline().await(uploaded);
+        await("the held file is deleted", () -> !dataKeys().contains(key));
+        release.complete(null);
+        cluster.awaitDurable();
+        cluster.assertAllDurable();
+        assertThat(cluster.node(1).metric("lake_lost_seals_total")).isPositive();
+    }
+
+    @Test
+    void aNewCommitterDeletesWhatTheOldOneLeft() {
+        start(Tables.readings(3), "gc.grace", "300ms");
+        writeFiles(12);
+        cluster.setCommitter(1);
+        cluster.publish();
+        awaitFiles(1);
+        cluster.awaitNoGarbage();
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void retentionRemovesOldRowsAndPublishesItsFloor() {
+        start(Tables.readings(3, TimeUnit.DAYS.toMillis(10)), "compaction.enabled", "false");
+        long now = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        cluster.writeDurably(0, now - 9 * Tables.DAY);
+        try (TableVersion untouched = cluster.pinCurrent(0)) {
+            assertThat(untouched.retentionFloorMicros()).isEqualTo(Cut.NO_FLOOR);
+        }
+        cluster.writeDurably(1, now - 30 * Tables.DAY);
+        cluster.writeDurably(2, now - 20 * Tables.DAY, now);
+        await(
+                "the old rows are gone",
+                () -> cluster.currentFiles().stream()
+                                .mapToLong(DataFile::rowCount)
+                                .sum()
+                        == 2);
+        try (TableVersion version = cluster.pinCurrent(0)) {
+            assertThat(version.retentionFloorMicros()).isBetween(now - 11 * Tables.DAY, now - 9 * Tables.DAY);
+            assertThat(cluster.rows(version))
+                    .extracting(Row::timeMicros)
+                    .containsExactlyInAnyOrder(now - 9 * Tables.DAY, now);
+        }
+    }
+
+    @Test
+    void aDroppedTableIsDeletedOnceNoQueryUsesItAndCannotComeBack() {
+        start(Tables.readings(3), "compaction.enabled", "false");
+        writeFiles(3);
+        try (TableVersion version = cluster.pinCurrent(2)) {
+            cluster.drop();
+            // Several of the janitor's rounds.
+            Tasks.backOff(600);
+            cluster.assertExact(version);
+        }
+        await(
+                "only the tombstone is left",
+                () -> cluster.store.keys("tables/").equals(List.of(Keys.pointer(Tables.ID))));
+        assertThatThrownBy(() -> cluster.node(0).lake().durableTables().define(Tables.readings(3), 1, deadline()))
+                .hasMessageContaining("dropped");
+        assertThatThrownBy(() -> cluster.pinCurrent(0)).hasMessageContaining("dropped");
+    }
+
+    private List<String> dataKeys() {
+        return cluster.store.keys(Keys.table(Tables.ID) + "data/");
+    }
+}

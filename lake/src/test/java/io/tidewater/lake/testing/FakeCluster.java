@@ -1,0 +1,75 @@
+package io.tidewater.lake.testing;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One node's view of the controller. Tests tell each node separately, so views can differ. */
+public final class FakeCluster implements Cluster {
+    private volatile ClusterState state = ClusterState.UNKNOWN;
+    private volatile Consumer<ClusterState> listener = _ -> {};
+
+    public synchronized void publish(ClusterState next) {
+        state = next;
+        listener.accept(next);
+    }
+
+    @Override
+    public ClusterState state() {
+        return state;
+    }
+
+    @Override
+    public void subscribe(Consumer<ClusterState> value) {
+        listener = value;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> refresh(Deadline deadline) {
+        throw unexpected();
+    }
+
+    @Override
+    public CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline) {
+        throw unexpected();
+    }
+
+    @Override
+    public CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline) {
+        throw unexpected();
+    }
+
+    @Override
+    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+        throw unexpected();
+    }
+
+    @Override
+    public void activate(Map<PartitionId, Integer> epochs) {
+        throw unexpected();
+    }
+
+    @Override
+    public void requestEpochs(Map<PartitionId, Integer> epochs) {
+        throw unexpected();
+    }
+
+    @Override
+    public void suspect(String nodeId) {
+        throw unexpected();
+    }
+
+    @Override
+    public void reportCaughtUp(boolean caughtUp) {
+        throw unexpected();
+    }
+
+    private static AssertionError unexpected() {
+        return new AssertionError("The lake must work without the controller's quorum");
+    }
+}

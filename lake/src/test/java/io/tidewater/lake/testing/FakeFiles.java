@@ -1,0 +1,118 @@
+package io.tidewater.lake.testing;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for Parquet and the file cache. A file is a list of {@link Row}s, and every read goes to the store. */
+public final class FakeFiles implements ParquetFiles, FileCache {
+    private final Path directory;
+    private final ObjectStore store;
+
+    /** While this is set, files cannot be written. */
+    public volatile boolean diskFull;
+
+    public FakeFiles(Path directory, ObjectStore store) {
+        this.directory = directory;
+        this.store = store;
+    }
+
+    public static List<Row> rowsOf(HotRows hot) {
+        List<Row> rows = new ArrayList<>();
+        for (HotBatch batch : hot.batches()) {
+            for (int row = batch.fromRow(); row < batch.toRow(); row++) {
+                rows.add(new Row(
+                        batch.partition(),
+                        batch.firstPosition() + row,
+                        batch.batch().column(0).longAt(row),
+                        batch.batch().column(1).longAt(row)));
+            }
+        }
+        return rows;
+    }
+
+    public static List<ColumnBounds> boundsOf(List<Row> rows) {
+        var keys = rows.stream().mapToLong(Row::key).summaryStatistics();
+        var times = rows.stream().mapToLong(Row::timeMicros).summaryStatistics();
+        return List.of(
+                Tables.bounds(3, keys.getMin(), keys.getMax()), Tables.bounds(4, times.getMin(), times.getMax()));
+    }
+
+    @Override
+    public Written seal(TableDefinition table, HotRows hot) {
+        return write(rowsOf(hot), null);
+    }
+
+    @Override
+    public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
+        Map<Integer, List<Row>> days = inputs.stream()
+                .flatMap(path -> Row.fromBytes(unchecked(() -> Files.readAllBytes(path))).stream())
+                .filter(row -> row.timeMicros() >= how.dropBeforeMicros())
+                .collect(Collectors.groupingBy(
+                        row -> how.splitByDay() ? (int) Math.floorDiv(row.timeMicros(), Tables.DAY) : 0));
+        return days.entrySet().stream()
+                .map(day -> write(day.getValue(), how.splitByDay() ? day.getKey() : null))
+                .toList();
+    }
+
+    @Override
+    public Lease open(String key, long sizeBytes, Deadline deadline) {
+        byte[] bytes = store.getRange(key, 0, (int) sizeBytes, deadline);
+        return new Copy(unchecked(() -> Files.write(scratchFile(), bytes)), sizeBytes);
+    }
+
+    @Override
+    public Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
+        return open(key, sizeBytes, deadline);
+    }
+
+    @Override
+    public Path scratchFile() {
+        return directory.resolve(UUID.randomUUID().toString());
+    }
+
+    @Override
+    public void adopt(String key, Path file) {
+        unchecked(() -> Files.deleteIfExists(file));
+    }
+
+    private record Copy(Path path, long fetchedBytes) implements Lease {
+        @Override
+        public void close() {
+            unchecked(() -> Files.deleteIfExists(path));
+        }
+    }
+
+    private Written write(List<Row> rows, @Nullable Integer day) {
+        if (diskFull) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "No space left on device");
+        }
+        byte[] bytes = Row.toBytes(rows);
+        return new Written(
+                unchecked(() -> Files.write(scratchFile(), bytes)), bytes.length, rows.size(), boundsOf(rows), day);
+    }
+
+    private static <T> T unchecked(Callable<T> work) {
+        try {
+            return work.call();
+        } catch (Exception e) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A local file failed", e);
+        }
+    }
+}

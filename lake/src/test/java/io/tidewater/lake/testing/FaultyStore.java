@@ -1,0 +1,87 @@
+package io.tidewater.lake.testing;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A store whose conditional PUTs lose their replies or land late, and whose uploads can be held. */
+@SuppressWarnings("UnsynchronizedOverridesSynchronized") // A held request must not hold up the others.
+public class FaultyStore extends MemoryObjectStore {
+    public enum Fault {
+        NONE,
+        /** Applied, but not answered. */
+        LOSE_REPLY,
+        /** Neither applied nor answered. */
+        DROP,
+        /** Not answered, and applied by {@link #landLatePuts}. */
+        APPLY_LATE
+    }
+
+    public volatile Supplier<Fault> pointerFault = () -> Fault.NONE;
+
+    /** Runs after a plain PUT has been applied and before it returns. It may block or throw. */
+    public volatile Consumer<String> afterPut = _ -> {};
+
+    /** Runs before a GET. It may block or throw. */
+    public volatile Consumer<String> beforeGet = _ -> {};
+
+    private final Queue<Runnable> latePuts = new ConcurrentLinkedQueue<>();
+
+    public static TidewaterException unavailable() {
+        return new TidewaterException(ErrorCode.UNAVAILABLE, "The store gave no answer");
+    }
+
+    public void landLatePuts() {
+        for (Runnable put = latePuts.poll(); put != null; put = latePuts.poll()) {
+            put.run();
+        }
+    }
+
+    public List<String> keys(String prefix) {
+        List<String> keys = new ArrayList<>();
+        new TableStore(this).forEachPage(prefix, 1_000, keys::addAll);
+        return keys;
+    }
+
+    /** Reads an object as a test does, free of faults. */
+    public byte[] bytes(String key) {
+        return super.get(key, Deadline.afterMillis(0))
+                .orElseThrow(() -> new AssertionError("The store has no " + key))
+                .bytes();
+    }
+
+    @Override
+    public Optional<Versioned> get(String key, Deadline deadline) {
+        beforeGet.accept(key);
+        return super.get(key, deadline);
+    }
+
+    @Override
+    public void put(String key, byte[] bytes, Deadline deadline) {
+        super.put(key, bytes, deadline);
+        afterPut.accept(key);
+    }
+
+    @Override
+    public Optional<String> putIf(String key, byte[] bytes, @Nullable String etag, Deadline deadline) {
+        switch (pointerFault.get()) {
+            case NONE -> {
+                return super.putIf(key, bytes, etag, deadline);
+            }
+            case LOSE_REPLY -> super.putIf(key, bytes, etag, deadline);
+            case APPLY_LATE -> latePuts.add(() -> super.putIf(key, bytes, etag, deadline));
+            case DROP -> {}
+        }
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,247 @@
+package io.tidewater.lake.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.lake.LakePart;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Real lakes on real sockets, around one store and one table. Partition p starts on node p modulo their number. */
+public final class LakeCluster implements AutoCloseable {
+    private static final long PATIENCE_MILLIS = 60_000;
+
+    public record Node(LoopbackNode host, FakeCluster cluster, FakeLeader leader, FakeFiles files, LakePart lake) {
+        public String id() {
+            return host.context().nodeId();
+        }
+
+        public double metric(String name) {
+            return host.context().metrics().all().get(name).value().getAsDouble();
+        }
+    }
+
+    public final FaultyStore store = new FaultyStore();
+    public final OutsideReader outside = new OutsideReader(store);
+    public final FakeLog log;
+
+    private final Path directory;
+    private final Map<String, String> settings;
+    private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+    private final Map<String, Member> members = new ConcurrentHashMap<>();
+    private volatile TableDefinition table;
+    private boolean dropped;
+    private long incarnation = 1;
+    private int committer;
+    private long term = 1;
+
+    public LakeCluster(Path directory, int nodeCount, TableDefinition table, String... settings) {
+        this.directory = directory;
+        this.settings = Tables.pairs(settings);
+        this.table = table;
+        this.log = new FakeLog(table.partitionCount());
+        IntStream.range(0, nodeCount).forEach(this::launch);
+        node(0).lake().durableTables().define(table, incarnation, deadline());
+        for (int partition = 0; partition < table.partitionCount(); partition++) {
+            node(partition % nodeCount).leader().led.add(partition);
+        }
+        publish();
+    }
+
+    public static Deadline deadline() {
+        return Deadline.afterMillis(PATIENCE_MILLIS);
+    }
+
+    public static void await(String what, BooleanSupplier holds) {
+        Deadline deadline = deadline();
+        while (!holds.getAsBoolean()) {
+            assertThat(deadline.hasPassed()).as("gave up waiting until " + what).isFalse();
+            Tasks.backOff(4);
+        }
+    }
+
+    public Node node(int index) {
+        return nodes.get(index);
+    }
+
+    public Collection<Node> nodes() {
+        return nodes.values();
+    }
+
+    /** Starts a node that leads nothing, and tells nobody. */
+    public void launch(int index) {
+        LoopbackNode host = new LoopbackNode("n" + index, directory, settings);
+        FakeCluster cluster = new FakeCluster();
+        FakeLeader leader = new FakeLeader(log);
+        FakeFiles files = new FakeFiles(directory, store);
+        LakePart lake = LakePart.start(host.context(), cluster, store, files, leader, leader, files);
+        nodes.put(index, new Node(host, cluster, leader, files, lake));
+        setState(index, Member.State.UP);
+        LoopbackNode.introduce(nodes().stream().map(Node::host).toList());
+    }
+
+    public void kill(int index) {
+        Node node = nodes.remove(index);
+        node.host().close();
+        node.lake().close();
+        setState(index, Member.State.DOWN);
+    }
+
+    public void setState(int index, Member.State state) {
+        members.put("n" + index, new Member("n" + index, 1, "", "", "", Set.of(Member.Role.values()), state, true));
+    }
+
+    public void setCommitter(int index) {
+        committer = index;
+        term++;
+    }
+
+    public void setIncarnation(long value) {
+        incarnation = value;
+    }
+
+    public ClusterState state() {
+        TablePlacement placement = new TablePlacement(table, List.of(), "n" + committer, term);
+        return new ClusterState(
+                term, incarnation, Map.copyOf(members), dropped ? Map.of() : Map.of(Tables.ID, placement));
+    }
+
+    public void publish() {
+        ClusterState state = state();
+        nodes().forEach(node -> node.cluster().publish(state));
+    }
+
+    public void alter(TableDefinition next) {
+        node(1).lake().durableTables().define(next, incarnation, deadline());
+        table = next;
+        publish();
+    }
+
+    public void drop() {
+        dropped = true;
+        publish();
+        node(1).lake().durableTables().drop(Tables.ID, deadline());
+    }
+
+    public void write(int partition, long... timesMicros) {
+        log.write(partition, timesMicros);
+        nodes().forEach(node -> node.leader().progress());
+    }
+
+    public void sealNow() {
+        nodes().forEach(node -> node.lake().catalog().sealNow(Tables.ID));
+    }
+
+    public void writeDurably(int partition, long... timesMicros) {
+        write(partition, timesMicros);
+        sealNow();
+        awaitDurable();
+    }
+
+    /** Waits until every node's log has been told that all records are durable. */
+    public void awaitDurable() {
+        List<LogMark> ends = log.ends();
+        await(
+                "all is durable",
+                () -> nodes().stream()
+                        .allMatch(node -> IntStream.range(0, ends.size())
+                                .allMatch(partition ->
+                                        node.leader().durableEnd(partition).recordNumber()
+                                                >= ends.get(partition).recordNumber())));
+    }
+
+    public TableVersion pinCurrent(int index) {
+        return deadline().await(node(index).lake().catalog().pinCurrent(Tables.ID, deadline()));
+    }
+
+    public List<DataFile> files(TableVersion version) {
+        try (Stream<DataFile> files = version.files(List.of(), null, deadline())) {
+            return files.toList();
+        }
+    }
+
+    public List<DataFile> currentFiles() {
+        try (TableVersion version = pinCurrent(nodes.keySet().iterator().next())) {
+            return files(version);
+        }
+    }
+
+    public List<Row> rows(TableVersion version) {
+        return files(version).stream()
+                .flatMap(file -> Row.fromBytes(store.bytes(file.key())).stream())
+                .toList();
+    }
+
+    public void assertExact(TableVersion version) {
+        assertSameRows(rows(version), log.rowsWithin(version.boundary()));
+    }
+
+    /** Checks that the files hold each row of the log once, and that the side files hold its state. */
+    public void assertAllDurable() {
+        int any = nodes.keySet().iterator().next();
+        try (TableVersion version = pinCurrent(any)) {
+            assertThat(version.boundary())
+                    .containsExactly(
+                            log.ends().stream().mapToLong(LogMark::position).toArray());
+            assertExact(version);
+            assertSameRows(outside.rows(outside.open(metadataLocation(version)).newScan()), rows(version));
+        }
+        assertThat(node(any).lake().durableTables().loadState(Tables.ID, deadline()))
+                .usingRecursiveComparison()
+                .isEqualTo(log.states());
+    }
+
+    public String metadataLocation(TableVersion version) {
+        return store.locationOf(Keys.metadata(
+                Tables.ID, ((PinnedVersion) version).root().snapshot().commit()));
+    }
+
+    /** Waits until the store holds nothing that the current version does not need. */
+    public void awaitNoGarbage() {
+        await("all garbage is gone", () -> {
+            try (TableVersion version = pinCurrent(nodes.keySet().iterator().next())) {
+                Root root = ((PinnedVersion) version).root();
+                Set<String> needed = new HashSet<>(root.metadataKeys());
+                files(version).forEach(file -> needed.add(file.key()));
+                needed.add(Keys.pointer(Tables.ID));
+                // The stable snapshot has the same data files, and metadata of its own.
+                long stable = root.kept().getLast().version();
+                return store.keys(Keys.table(Tables.ID)).stream()
+                        .allMatch(key -> needed.contains(key)
+                                || (stable < root.version() && !key.contains("/data/") && Keys.version(key) <= stable));
+            }
+        });
+    }
+
+    public static void assertSameRows(List<Row> actual, List<Row> expected) {
+        Comparator<Row> order = Comparator.comparingInt(Row::partition).thenComparingLong(Row::position);
+        assertThat(actual.stream().sorted(order).toList())
+                .isEqualTo(expected.stream().sorted(order).toList());
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(nodes.keySet()).forEach(this::kill);
+    }
+}

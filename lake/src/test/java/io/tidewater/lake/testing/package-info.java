@@ -1,0 +1,2 @@
+/** Handwritten fakes of what surrounds the lake. */
+package io.tidewater.lake.testing;
