@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -13,6 +14,7 @@ import io.tidewater.server.format.JsonResult;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.stage.Stages;
 import io.tidewater.server.stage.TableProgress;
+import io.tidewater.server.stage.TokenProgress;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -41,6 +43,22 @@ public final class StageEndpoints {
         routes.add("GET", "/v1/tables/*/watermarks", this::watermarks);
         routes.add("GET", "/v1/tables/*/watermarks/stream", this::follow);
         routes.add("POST", "/v1/wait", (exchange, _) -> await(exchange));
+        routes.add("POST", "/v1/progress", (exchange, _) -> progress(exchange));
+    }
+
+    private void progress(Exchange exchange) throws IOException {
+        Arguments arguments = Arguments.ofBody(exchange, "tokens");
+        ObjectNode body = Json.object();
+        var tables = body.putArray("tables");
+        for (var asked :
+                services.stages().progressOf(arguments.tokens("tokens"), exchange.access(), arguments.deadline())) {
+            TokenProgress progress = asked.join();
+            ObjectNode stages =
+                    tables.addObject().put("table", progress.table()).putObject("stages");
+            progress.waiting()
+                    .forEach((stage, partitions) -> stages.putObject(stage).putPOJO("waiting", partitions));
+        }
+        Json.send(exchange, 200, body);
     }
 
     private void await(Exchange exchange) throws IOException {

@@ -134,6 +134,20 @@ public final class Stages implements Cuts {
         return all;
     }
 
+    /** Says how far the tokens have got, without waiting for any stage or hurrying one. */
+    public List<CompletableFuture<TokenProgress>> progressOf(List<Token> tokens, Access access, Deadline deadline) {
+        return TokenMarks.tablesOf(tokens).stream()
+                .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
+                    requireAnyRight(access, table.definition());
+                    List<Token.Mark> marks = TokenMarks.in(table.definition(), tokens);
+                    // The figures come first: a row that is lost after the check would seem passed by any later figure.
+                    return progress(tableId, deadline)
+                            .thenCompose(progress -> await(table.definition(), marks, Stage.ACCEPTED.name(), deadline)
+                                    .thenApply(_ -> TokenProgress.of(progress, marks)));
+                }))
+                .toList();
+    }
+
     /** Both readers and writers of a table may know how far it has got. */
     public static void requireAnyRight(Access access, TableDefinition table) {
         if (!access.allows(Access.Right.WRITE, table.name())) {

@@ -1,0 +1,2 @@
+/** The web console. It uses the public HTTP interface alone, and fetches nothing from outside. */
+package io.tidewater.server.console;

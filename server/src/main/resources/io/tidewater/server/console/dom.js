@@ -1,0 +1,42 @@
+// Builds the page. Everything from the cluster goes in as text, never as markup.
+
+import { isNumber } from "./api.js";
+
+export const byId = (id) => document.getElementById(id);
+
+export function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+
+function cell(value) {
+  if (value === null) {
+    return element("td", "null", "null");
+  }
+  if (isNumber(value)) {
+    return element("td", "number", String(value));
+  }
+  return element("td", "", typeof value === "object" ? JSON.stringify(value, (_, inner) => (isNumber(inner) ? Number(inner) : inner)) : String(value));
+}
+
+export function table(names, rows) {
+  const heads = names.map((name, index) => element("th", isNumber(rows[0]?.[index]) ? "number" : "", name));
+  return element("table", "", element("tr", "", ...heads), ...rows.map((row) => element("tr", "", ...row.map(cell))));
+}
+
+export function duration(millis) {
+  if (millis < 1000) {
+    return `${Math.round(millis)} ms`;
+  }
+  if (millis < 120_000) {
+    return `${(millis / 1000).toFixed(1)} s`;
+  }
+  return millis < 7_200_000 ? `${Math.round(millis / 60_000)} min` : `${Math.round(millis / 3_600_000)} h`;
+}
+
+export function bytes(count) {
+  const step = Math.min(4, Math.floor(Math.log2(Math.max(1, count)) / 10));
+  return `${(count / 1024 ** step).toFixed(step ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][step]}`;
+}
