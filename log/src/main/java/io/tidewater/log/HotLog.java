@@ -1,0 +1,84 @@
+package io.tidewater.log;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.log.protocol.LogNode;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.SealSource;
+import io.tidewater.spi.log.Unsealed;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/** The log as queries and seals see it. They read on their own threads, never on the log's. */
+final class HotLog implements HotTier, SealSource {
+    private final Cluster cluster;
+    private final LogThread thread;
+    private final LogNode node;
+    private final NodeSurroundings world;
+
+    HotLog(Cluster cluster, LogThread thread, LogNode node, NodeSurroundings world) {
+        this.cluster = cluster;
+        this.thread = thread;
+        this.node = node;
+        this.world = world;
+    }
+
+    @Override
+    public HotRows pin(long tableId, PositionRanges wanted) {
+        return node.reader().pin(tableId, wanted);
+    }
+
+    @Override
+    public long[] ledPositions(long tableId) {
+        TablePlacement table = cluster.state().tables().get(tableId);
+        return node.reader()
+                .ledPositions(tableId, table == null ? 0 : table.assignments().size());
+    }
+
+    @Override
+    public void onProgress(LongConsumer listener) {
+        world.onProgress(listener);
+    }
+
+    @Override
+    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+        Map<Integer, LogMark> marks = Map.copyOf(after);
+        CompletableFuture<Unsealed> answer = new CompletableFuture<>();
+        // A platform thread, since reading a long backlog waits for the disk in page faults.
+        Thread.ofPlatform().name("log-unsealed").daemon().start(() -> {
+            try {
+                Unsealed unsealed = node.reader().unsealed(tableId, marks, maxBytes);
+                if (!answer.complete(unsealed)) {
+                    unsealed.close();
+                }
+            } catch (RuntimeException | Error e) {
+                answer.completeExceptionally(e);
+                thread.execute(() -> {
+                    throw new IllegalStateException("The log cannot be read", e);
+                });
+            }
+        });
+        return answer;
+    }
+
+    @Override
+    public long backlogBytes(long tableId) {
+        return node.reader().sealableBytes(tableId);
+    }
+
+    @Override
+    public double pressure() {
+        return node.load().fill();
+    }
+
+    @Override
+    public void markDurable(long tableId, List<LogMark> ends) {
+        List<LogMark> marks = List.copyOf(ends);
+        thread.execute(() -> node.markDurable(tableId, marks));
+    }
+}

@@ -1,0 +1,41 @@
+package io.tidewater.log;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Names, in decimal, the cluster incarnation that this node's logs belong to. The controller's client reads it before the
+ * node registers, since surviving logs block a restore. The log's first sync in a run also syncs the folder.
+ */
+final class IncarnationFile {
+    private final Path path;
+    private long recorded;
+
+    IncarnationFile(Path folder) {
+        this.path = folder.resolve("incarnation");
+    }
+
+    void record(long incarnation) {
+        if (incarnation == 0 || incarnation == recorded) {
+            return;
+        }
+        String text = Long.toString(incarnation);
+        try {
+            if (!Files.exists(path) || !new String(Files.readAllBytes(path), US_ASCII).equals(text)) {
+                Path fresh = path.resolveSibling("incarnation.new");
+                Files.deleteIfExists(fresh);
+                Files.writeString(fresh, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+                Files.move(fresh, path, StandardCopyOption.ATOMIC_MOVE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write " + path, e);
+        }
+        recorded = incarnation;
+    }
+}

@@ -1,0 +1,180 @@
+package io.tidewater.log;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.log.protocol.Envelope;
+import io.tidewater.log.protocol.Limits;
+import io.tidewater.log.protocol.LogNode;
+import io.tidewater.log.protocol.Message;
+import io.tidewater.log.wal.FileDisk;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.log.SealSource;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/** A node's logs and hot tier. */
+public final class LogPart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = LogSettings.ALL;
+
+    private static final long CLOSE_DRAIN_MILLIS = 2_000;
+    private static final long SUCCESSOR_MILLIS = 500;
+    private static final long POLL_MILLIS = 5;
+    private static final CompletableFuture<Empty> HANDLED = CompletableFuture.completedFuture(Empty.VALUE);
+
+    private final LogThread thread;
+    private final FileDisk disk;
+    private final LogNode node;
+    private final QueuedLogs logs;
+    private final HotLog hot;
+
+    private LogPart(LogThread thread, FileDisk disk, LogNode node, QueuedLogs logs, HotLog hot) {
+        this.thread = thread;
+        this.disk = disk;
+        this.node = node;
+        this.logs = logs;
+        this.hot = hot;
+    }
+
+    /** Returns at once. The log is read back in the background, and meanwhile the node leads and follows nothing. */
+    public static LogPart start(
+            NodeContext context,
+            Cluster cluster,
+            Supplier<DurableTables> durableTables,
+            BooleanSupplier storeKnownDown) {
+        Path folder = context.directory().resolve("log");
+        LogThread thread = new LogThread(context.settings().get(LogSettings.LINGER_MICROS));
+        FileDisk disk = new FileDisk(folder, thread);
+        Limits limits = LogSettings.limits(context, disk.availableBytes());
+        NodeSurroundings world = new NodeSurroundings(context.peers(), cluster, durableTables, storeKnownDown, thread);
+        LogNode node = new LogNode(
+                context.nodeId(),
+                context.runId(),
+                limits,
+                disk,
+                world,
+                new SplittableRandom(context.runId()),
+                context.metrics());
+        LogPart part = new LogPart(
+                thread,
+                disk,
+                node,
+                new QueuedLogs(context, thread, node, world),
+                new HotLog(cluster, thread, node, world));
+        part.publish(context.metrics(), limits);
+        thread.start(node);
+        context.peers().serve(NodeSurroundings.PING, part::receive);
+        context.peers().serve(NodeSurroundings.STREAM, part::receive);
+        context.peers().onDisconnect(nodeId -> thread.execute(() -> node.onDisconnect(nodeId)));
+        IncarnationFile incarnation = new IncarnationFile(folder);
+        cluster.subscribe(state -> thread.execute(() -> {
+            incarnation.record(state.incarnation());
+            node.onState(state);
+        }));
+        return part;
+    }
+
+    public PartitionLogs logs() {
+        return logs;
+    }
+
+    public HotTier hotTier() {
+        return hot;
+    }
+
+    public SealSource sealSource() {
+        return hot;
+    }
+
+    /** Completes with the cause if the log stops for good, as after a failed fsync. Only a new process can go on. */
+    public CompletableFuture<Throwable> whenFailed() {
+        return thread.failure().copy();
+    }
+
+    /**
+     * Prepares for a planned stop: takes no more writes, and waits until all that were accepted are on other nodes. It also
+     * gives new leaders a moment to fence this one, which spares them the wait for its lease.
+     *
+     * @return false if the deadline came while accepted rows were on this node alone
+     */
+    public boolean drain(Deadline deadline) {
+        boolean safe = waitUntil(node::drain, deadline);
+        waitUntil(() -> !node.awaitsSuccessor() && node.drain(), deadline.atMostMillis(SUCCESSOR_MILLIS));
+        return safe;
+    }
+
+    /** Drains first, for a short while. */
+    @Override
+    public void close() {
+        drain(Deadline.afterMillis(CLOSE_DRAIN_MILLIS));
+        halt();
+    }
+
+    /** Stops as a crash would, apart from releasing the files. */
+    void halt() {
+        thread.stop();
+        disk.close();
+    }
+
+    private boolean waitUntil(BooleanSupplier onLogThread, Deadline deadline) {
+        CompletableFuture<Boolean> reached = new CompletableFuture<>();
+        poll(onLogThread, deadline, reached);
+        try {
+            return deadline.await(reached);
+        } catch (TidewaterException late) {
+            return false;
+        }
+    }
+
+    private void poll(BooleanSupplier onLogThread, Deadline deadline, CompletableFuture<Boolean> reached) {
+        Runnable look = () -> {
+            if (onLogThread.getAsBoolean()) {
+                reached.complete(true);
+            } else if (!deadline.hasPassed()) {
+                CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .execute(() -> poll(onLogThread, deadline, reached));
+            }
+        };
+        thread.submitUrgent(look, () -> reached.complete(false));
+    }
+
+    /** The senders' windows bound what their messages can add to the queue. */
+    private CompletableFuture<Empty> receive(Envelope envelope, String from) {
+        if (thread.isRunning()) {
+            long bytes = envelope.message() instanceof Message.Push push ? push.through() - push.from() : 0;
+            thread.submit(() -> node.onMessage(from, envelope), () -> {}, bytes);
+        }
+        return HANDLED;
+    }
+
+    private void publish(Metrics metrics, Limits limits) {
+        metrics.gauge(
+                "log_backlog_bytes",
+                "Bytes of records on this node that are not durable yet",
+                () -> node.load().backlogBytes());
+        metrics.gauge("log_budget_bytes", "The most that the backlog may hold", limits::backlogBytes);
+        metrics.gauge(
+                "log_disk_bytes",
+                "Bytes in the write-ahead log",
+                () -> node.load().diskBytes());
+        metrics.gauge(
+                "log_drain_bytes_per_second",
+                "How fast the backlog becomes durable",
+                () -> node.load().drainBytesPerSecond());
+        metrics.gauge(
+                "log_headroom_seconds",
+                "Time until the first refusal at the present rates; a day if the backlog is not growing",
+                () -> node.load().headroomSeconds());
+    }
+}

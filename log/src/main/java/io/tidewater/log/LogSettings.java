@@ -1,0 +1,58 @@
+package io.tidewater.log;
+
+import io.tidewater.core.Position;
+import io.tidewater.log.protocol.Limits;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.node.Settings;
+import java.util.List;
+
+/** The log's settings, and the limits that follow from them and from the machine's size. */
+final class LogSettings {
+    static final Setting<Long> MAX_BYTES = Setting.bytes(
+            "hot.max_bytes",
+            "0",
+            "A node's budget for rows that are not durable yet, as leader or follower. Heavy producers are refused at 80% "
+                    + "of it. 0 means a quarter of the disk space that is available at start.");
+    static final Setting<Long> WINDOW_BYTES = Setting.bytes(
+            "hot.window_bytes",
+            "256MiB",
+            "How much of the log is kept after it is durable, for queries and for followers that lag. It is never more "
+                    + "than hot.max_bytes.");
+    static final Setting<Long> UNREPLICATED_BYTES = Setting.bytes(
+            "log.max_unreplicated_bytes",
+            "64MiB",
+            "The most that a node may have accepted and not yet replicated, and so the most that its failure can lose.");
+    static final Setting<Integer> LINGER_MICROS = Setting.count(
+            "log.linger_micros",
+            1_000,
+            "While thousands of small writes arrive each second, the log gathers them for this long before it writes and "
+                    + "sends. That saves CPU and adds about three times as much to an acknowledgment. 0 turns it off.");
+
+    static final List<Setting<?>> ALL = List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, LINGER_MICROS);
+
+    private static final long MIN_BUDGET_BYTES = 1 << 20;
+
+    /** At 20 to 30 bytes for each record, the index then takes at most about a tenth of the node's memory. */
+    private static final int MEMORY_BYTES_PER_RECORD = 256;
+
+    private LogSettings() {}
+
+    static Limits limits(NodeContext context, long availableDiskBytes) {
+        Settings settings = context.settings();
+        long given = settings.get(MAX_BYTES);
+        if (given != 0 && given < MIN_BUDGET_BYTES) {
+            throw new IllegalArgumentException("Setting hot.max_bytes must be at least 1MiB");
+        }
+        long budget = given != 0 ? given : Math.max(availableDiskBytes / 4, MIN_BUDGET_BYTES);
+        return new Limits(
+                budget,
+                context.memoryBytes() / MEMORY_BYTES_PER_RECORD,
+                Math.max(settings.get(UNREPLICATED_BYTES), MIN_BUDGET_BYTES),
+                Math.min(settings.get(WINDOW_BYTES), budget),
+                context.memoryBytes() / 6,
+                // A power of two, so that files can still be recycled when the budget differs a little after a restart.
+                (int) Long.highestOneBit(Math.clamp(budget / 8, 1 << 20, 64 << 20)),
+                Position.ROLLOVER_INDEX);
+    }
+}

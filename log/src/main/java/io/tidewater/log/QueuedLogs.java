@@ -1,0 +1,147 @@
+package io.tidewater.log;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.protocol.Call;
+import io.tidewater.log.protocol.LogNode;
+import io.tidewater.log.protocol.Surroundings;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Hands requests to the log's thread, as far as its queue allows. */
+final class QueuedLogs implements PartitionLogs {
+    /** A batch up to this size may use the second half of the queue, so a flood of big ones leaves room for it. */
+    private static final int SMALL_BATCH_BYTES = 16 << 10;
+
+    private final String nodeId;
+    private final LogThread thread;
+    private final LogNode node;
+    private final Surroundings world;
+    private final long maxQueuedBytes;
+    private final LongAdder refusals;
+
+    QueuedLogs(NodeContext context, LogThread thread, LogNode node, Surroundings world) {
+        this.nodeId = context.nodeId();
+        this.thread = thread;
+        this.node = node;
+        this.world = world;
+        this.maxQueuedBytes = context.memoryBytes() / 32;
+        this.refusals = context.metrics()
+                .counter("log_refusals_total{cause=\"queue\"}", "Writes refused before they were sequenced");
+    }
+
+    @Override
+    public CompletableFuture<WriteAck> append(WriteRequest request) {
+        int bytes = request.batch().sizeBytes();
+        Problem problem = request.batch().rowCount() > 0
+                ? check(request.producer(), bytes <= SMALL_BATCH_BYTES ? maxQueuedBytes : maxQueuedBytes / 2)
+                : refusal(ErrorCode.INVALID_REQUEST, "A batch must have at least one row");
+        if (problem != null) {
+            return CompletableFuture.failedFuture(problem.toException());
+        }
+        Call<WriteAck> call = call(request.timeoutMillis());
+        int checksum = request.hasProducer() ? request.batch().checksum() : 0;
+        thread.submit(
+                () -> node.append(request, checksum, call),
+                () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
+                bytes);
+        return call.answer();
+    }
+
+    @Override
+    public CompletableFuture<WriteStatus> status(StatusRequest request) {
+        Problem problem = request.producer().isEmpty()
+                ? refusal(ErrorCode.INVALID_REQUEST, "A status call must name its producer")
+                : check(request.producer(), 2 * maxQueuedBytes);
+        if (problem != null) {
+            return CompletableFuture.failedFuture(problem.toException());
+        }
+        Call<WriteStatus> call = call(request.timeoutMillis());
+        thread.submit(() -> node.status(request, call), () -> call.refuse(stopped()), 0);
+        return call.answer();
+    }
+
+    @Override
+    public CompletableFuture<List<LedPartition>> prove(long tableId) {
+        if (check("", 2 * maxQueuedBytes) != null) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        CompletableFuture<List<LedPartition>> answer = new CompletableFuture<>();
+        thread.submitUrgent(() -> answer.complete(node.prove(tableId)), () -> answer.complete(List.of()));
+        return answer;
+    }
+
+    @Override
+    public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
+        if (marks.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Problem problem = check("", 2 * maxQueuedBytes);
+        if (problem != null) {
+            return CompletableFuture.failedFuture(problem.toException());
+        }
+        Call<Void> all = call(deadline.remainingMillis());
+        AtomicInteger left = new AtomicInteger(marks.size());
+        Runnable awaitEach = () -> {
+            for (Token.Mark mark : marks) {
+                CompletableFuture<Void> one = new CompletableFuture<>();
+                one.whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        all.refuse(TidewaterException.from(failure).problem());
+                    } else if (left.decrementAndGet() == 0) {
+                        all.answer().complete(null);
+                    }
+                });
+                node.await(mark, level, new Call<>(one, all.deadlineMillis()));
+            }
+        };
+        thread.submitUrgent(awaitEach, () -> all.refuse(stopped()));
+        return all.answer();
+    }
+
+    private <T> Call<T> call(int timeoutMillis) {
+        return new Call<>(new CompletableFuture<>(), world.nowMillis() + timeoutMillis);
+    }
+
+    private @Nullable Problem check(String producer, long queueLimitBytes) {
+        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES) {
+            return refusal(
+                    ErrorCode.INVALID_REQUEST,
+                    "A producer's name may take at most %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+        }
+        if (!thread.isRunning()) {
+            return stopped();
+        }
+        if (thread.queuedBytes() > queueLimitBytes) {
+            refusals.increment();
+            return refusal(ErrorCode.OVERLOADED, "Node " + nodeId + " gets requests faster than it can sequence them")
+                    .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(50, 150));
+        }
+        return null;
+    }
+
+    private Problem stopped() {
+        return refusal(ErrorCode.NOT_LEADER, "The log of node " + nodeId + " is not running");
+    }
+
+    private static Problem refusal(ErrorCode code, String message) {
+        return Problem.of(code, message).withOutcome(Outcome.NOT_WRITTEN);
+    }
+}

@@ -1,0 +1,209 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.replica.Trimmer;
+import io.tidewater.spi.node.Metrics;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a write is sequenced. Up to {@link #SHARED} of each budget is open to all. The rest is kept for light
+ * users: the smaller a producer's and its table's part of the backlog is beside the heaviest, the further they may go. So
+ * a flood levels off where it starts to be refused, and quiet producers pass above it.
+ */
+final class Admission {
+    /** A follower this full is sent nothing that a quorum can do without. */
+    static final float OVERFULL = 1.25f;
+
+    private static final double SHARED = 0.8;
+
+    /** A user this many times lighter than the heaviest may use the whole budget. */
+    private static final double LIGHTEST_RATIO = 16;
+
+    /** Answers that are held back take about 200 bytes each. */
+    private static final int MAX_WAITERS = 200_000;
+
+    /** The log may hold this many times its backlog budget, since it is trimmed from one end only. */
+    private static final int DISK_FACTOR = 4;
+
+    private static final long MIN_HINT_MILLIS = 20;
+    private static final long MAX_HINT_MILLIS = 5_000;
+
+    private enum Cause {
+        NO_QUORUM(ErrorCode.UNAVAILABLE, "it cannot reach a quorum of the partition's replicas"),
+        STORE_DOWN(ErrorCode.UNAVAILABLE, "the object store is down, so the write could not become durable"),
+        DISK_FULL(ErrorCode.OVERLOADED, "its disk is full"),
+        BACKLOG(ErrorCode.OVERLOADED, "too many rows are waiting for the object store (hot.max_bytes)"),
+        FOLLOWERS(ErrorCode.OVERLOADED, "the partition's other replicas have no room"),
+        REPLICATION(ErrorCode.OVERLOADED, "too many rows are waiting to be replicated");
+
+        final ErrorCode code;
+        final String text;
+
+        Cause(ErrorCode code, String text) {
+            this.code = code;
+            this.text = text;
+        }
+    }
+
+    private final Local local;
+    private final Limits limits;
+    private final Backlog backlog;
+    private final Leaders leaders;
+    private final Trimmer trimmer;
+    private final FlowMeter flow = new FlowMeter();
+    private final Usage heaviestProducer = new Usage();
+    private final Usage heaviestTable = new Usage();
+    private final Map<Cause, LongAdder> refusals = new EnumMap<>(Cause.class);
+    private long lastDrainedBytes;
+    private long flowingMillis;
+
+    Admission(Local local, Leaders leaders, Trimmer trimmer, Metrics metrics) {
+        this.local = local;
+        this.limits = local.limits();
+        this.backlog = local.backlog();
+        this.leaders = leaders;
+        this.trimmer = trimmer;
+        for (Cause cause : Cause.values()) {
+            String name =
+                    "log_refusals_total{cause=\"%s\"}".formatted(cause.name().toLowerCase(Locale.ROOT));
+            refusals.put(cause, metrics.counter(name, "Writes refused before they were sequenced"));
+        }
+    }
+
+    /** Null if the batch may be sequenced, and then it is counted against its producer and table. */
+    @Nullable
+    Problem admit(Leadership leadership, Usage producer, int bytes, Level level) {
+        long now = local.now();
+        if (!leadership.hasQuorum(now)) {
+            return noQuorum();
+        }
+        if (level == Level.DURABLE && local.world().storeKnownDown()) {
+            return refuse(Cause.STORE_DOWN, 1_000);
+        }
+        if (!local.wal().hasSlack()) {
+            return diskFull();
+        }
+        Usage table = leadership.partition.table.usage;
+        double turnover = (double) backlog.drainedBytes() / limits.backlogBytes();
+        // A batch bigger than a budget has to pass some time, so none counts for more than half of one.
+        double added = Math.min(0.5, (double) bytes / limits.backlogBytes());
+        double own = budgetFill() + added;
+        double followers = leadership.followerFill(now) + added;
+        double unreplicated = replicationFill() + Math.min(0.5, (double) bytes / limits.unreplicatedBytes());
+        if (Math.max(own, Math.max(followers, unreplicated)) > SHARED) {
+            double allowed = allowedFill(
+                    lightness(producer, heaviestProducer, bytes, turnover),
+                    lightness(table, heaviestTable, bytes, turnover));
+            if (own > allowed || followers > allowed) {
+                Cause cause = own > allowed ? Cause.BACKLOG : Cause.FOLLOWERS;
+                return refuse(cause, millisToDrain(Math.max(own, followers) - allowed, now));
+            }
+            if (unreplicated > allowed) {
+                return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);
+            }
+        }
+        producer.add(bytes, turnover);
+        table.add(bytes, turnover);
+        heaviestProducer.raiseTo(producer, turnover);
+        heaviestTable.raiseTo(table, turnover);
+        leaders.countUnreplicated(bytes);
+        return null;
+    }
+
+    /** For requests that add no rows. They pass when the budgets for rows are full. */
+    @Nullable
+    Problem admitWaiter() {
+        return leaders.waiters() < 2 * MAX_WAITERS ? null : refuse(Cause.REPLICATION, Timing.PING_MILLIS);
+    }
+
+    Problem noQuorum() {
+        return refuse(Cause.NO_QUORUM, Timing.PING_MILLIS);
+    }
+
+    Problem diskFull() {
+        return refuse(Cause.DISK_FULL, 1_000);
+    }
+
+    /** What this node tells its leaders. */
+    float fill() {
+        return local.wal().hasSlack() ? (float) budgetFill() : OVERFULL;
+    }
+
+    Load tick(long nowMillis) {
+        flow.sample(nowMillis, backlog.addedBytes(), backlog.drainedBytes());
+        double fill = fill();
+        if (backlog.drainedBytes() != lastDrainedBytes || fill < SHARED / 4) {
+            lastDrainedBytes = backlog.drainedBytes();
+            flowingMillis = nowMillis;
+        }
+        double growth = flow.fillPerSecond() - drainPerSecond();
+        // Whichever budget is tightest is taken to fill in step with the bytes.
+        double bytesPerFill =
+                fill > 0 && backlog.bytes() > 0 && fill > diskFill() ? backlog.bytes() / fill : limits.backlogBytes();
+        double roomBytes = Math.max(0, SHARED - fill) * bytesPerFill;
+        double headroom = roomBytes == 0 ? 0 : growth > 0 ? roomBytes / growth : Load.AMPLE_SECONDS;
+        return new Load(
+                backlog.bytes(),
+                local.wal().sizeBytes(),
+                Math.min(1, fill),
+                drainPerSecond(),
+                Math.min(headroom, Load.AMPLE_SECONDS));
+    }
+
+    private double drainPerSecond() {
+        return local.world().storeKnownDown() ? 0 : flow.drainPerSecond();
+    }
+
+    private double budgetFill() {
+        double bytes = (double) backlog.bytes() / limits.backlogBytes();
+        double records = (double) backlog.records() / limits.backlogRecords();
+        return Math.max(Math.max(bytes, records), diskFill());
+    }
+
+    private double diskFill() {
+        long beyondAllowance = local.wal().sizeBytes() - 3 * trimmer.allowanceBytes();
+        return (double) beyondAllowance / DISK_FACTOR / limits.backlogBytes();
+    }
+
+    private double replicationFill() {
+        double window = (double) leaders.unreplicatedBytes() / limits.unreplicatedBytes();
+        // Two followers can make a quorum while this node's own disk falls behind.
+        double unsynced = (double) local.wal().unsyncedBytes() / 8 / limits.unreplicatedBytes();
+        return Math.max(Math.max(window, unsynced), (double) leaders.waiters() / MAX_WAITERS);
+    }
+
+    /** From 0 for the heaviest user to 1. */
+    private static double lightness(Usage user, Usage heaviest, int bytes, double turnover) {
+        double ratio = heaviest.bytes(turnover) / (user.bytes(turnover) + bytes);
+        return Math.clamp(Math.log(ratio) / Math.log(LIGHTEST_RATIO), 0, 1);
+    }
+
+    /** Being light in either way earns most of the reserve, and the last of it takes both. */
+    private static double allowedFill(double producer, double table) {
+        return SHARED + (1 - SHARED) * (0.75 * Math.max(producer, table) + 0.25 * Math.min(producer, table));
+    }
+
+    /** The longer nothing has drained, the longer it is likely to stay so. */
+    private long millisToDrain(double excessFill, long nowMillis) {
+        double drain = drainPerSecond();
+        double atRate = drain > 0 ? 1000 * excessFill * limits.backlogBytes() / drain : Timing.PING_MILLIS;
+        double stalled = local.world().storeKnownDown() ? 1_000 : 0;
+        return (long) Math.max(Math.max(atRate, stalled), (nowMillis - flowingMillis) / 2.0);
+    }
+
+    private Problem refuse(Cause cause, long expectedMillis) {
+        refusals.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+        long hint = Math.clamp(expectedMillis, MIN_HINT_MILLIS, MAX_HINT_MILLIS);
+        return Problem.of(cause.code, "Node " + local.nodeId() + " refused the request: " + cause.text)
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryAfterMillis(hint / 2 + local.random().nextLong(hint));
+    }
+}

@@ -1,0 +1,9 @@
+package io.tidewater.log.protocol;
+
+/**
+ * A message between two nodes' logs.
+ *
+ * @param incarnation of the cluster, as the sender knows it; a message of any other is ignored
+ * @param runId of the sender's process
+ */
+public record Envelope(long incarnation, long runId, Message message) {}

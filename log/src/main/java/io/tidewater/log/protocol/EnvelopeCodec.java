@@ -1,0 +1,173 @@
+package io.tidewater.log.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.log.protocol.Item.Append;
+import io.tidewater.log.protocol.Item.Durable;
+import io.tidewater.log.protocol.Item.Fence;
+import io.tidewater.log.protocol.Item.Fenced;
+import io.tidewater.log.protocol.Item.Fetch;
+import io.tidewater.log.protocol.Item.Fetched;
+import io.tidewater.log.protocol.Item.Holds;
+import io.tidewater.log.protocol.Item.Install;
+import io.tidewater.log.protocol.Item.Probe;
+import io.tidewater.log.protocol.Item.Refused;
+import io.tidewater.log.protocol.Item.Resume;
+import io.tidewater.log.protocol.Item.Synced;
+import io.tidewater.log.protocol.Message.Ack;
+import io.tidewater.log.protocol.Message.Ask;
+import io.tidewater.log.protocol.Message.Ping;
+import io.tidewater.log.protocol.Message.Pong;
+import io.tidewater.log.protocol.Message.Push;
+import io.tidewater.log.protocol.Message.SessionEnded;
+import io.tidewater.log.protocol.Message.Tell;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.LogSummary;
+import io.tidewater.spi.log.LogMark;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A tag byte for each message and item, then its components in order, big-endian. Lists and bytes have an i32 length. */
+public final class EnvelopeCodec implements Codec<Envelope> {
+    @Override
+    public void encode(Envelope envelope, ByteBuf out) {
+        out.writeLong(envelope.incarnation()).writeLong(envelope.runId());
+        switch (envelope.message()) {
+            case Ping(long sentMillis, long session) ->
+                out.writeByte(1).writeLong(sentMillis).writeLong(session);
+            case Pong(long askerRunId, long sentMillis, long session, float fill) -> {
+                out.writeByte(2).writeLong(askerRunId).writeLong(sentMillis);
+                out.writeLong(session).writeFloat(fill);
+            }
+            case SessionEnded() -> out.writeByte(3);
+            case Push(long session, long from, long through, boolean opensSession, List<Item> items) -> {
+                out.ensureWritable((int) (through - from) + 64);
+                out.writeByte(4).writeLong(session).writeLong(from).writeLong(through);
+                writeItems(items, out.writeBoolean(opensSession));
+            }
+            case Ack(long session, long from, long through, float fill, List<Item> items) -> {
+                out.writeByte(5).writeLong(session).writeLong(from).writeLong(through);
+                writeItems(items, out.writeFloat(fill));
+            }
+            case Ask(List<Item> items) -> writeItems(items, out.writeByte(6));
+            case Tell(List<Item> items) -> writeItems(items, out.writeByte(7));
+        }
+    }
+
+    /** Copies the frame once. The records are views of that copy. */
+    @Override
+    public Envelope decode(ByteBuf frame) {
+        ByteBuf in = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
+        long incarnation = in.readLong();
+        long runId = in.readLong();
+        int tag = in.readByte();
+        Message message = switch (tag) {
+            case 1 -> new Ping(in.readLong(), in.readLong());
+            case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat());
+            case 3 -> new SessionEnded();
+            case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in));
+            case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in));
+            case 6 -> new Ask(readItems(in));
+            case 7 -> new Tell(readItems(in));
+            default -> throw new IllegalArgumentException("No log message has tag " + tag);
+        };
+        return new Envelope(incarnation, runId, message);
+    }
+
+    private static void writeItems(List<Item> items, ByteBuf out) {
+        out.writeInt(items.size());
+        for (Item item : items) {
+            out.writeLong(item.partition().tableId()).writeInt(item.partition().partition());
+            writeBody(item.body(), out.writeInt(item.epoch()));
+        }
+    }
+
+    private static List<Item> readItems(ByteBuf in) {
+        List<Item> items = new ArrayList<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            items.add(new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in)));
+        }
+        return items;
+    }
+
+    private static void writeBody(Item.Body body, ByteBuf out) {
+        switch (body) {
+            case Append(LogRecord record) -> writeBytes(record.bytes(), out.writeByte(1));
+            case Synced(long number) -> out.writeByte(2).writeLong(number);
+            case Durable(LogMark mark) -> writeMark(mark, out.writeByte(3));
+            case Probe(LogMark durable) -> writeMark(durable, out.writeByte(4));
+            case Holds(LogSummary log) -> writeSummary(log, out.writeByte(5));
+            case Resume(long shared, long target) ->
+                out.writeByte(6).writeLong(shared).writeLong(target);
+            case Install(MemorySegment snapshot) -> writeBytes(snapshot, out.writeByte(7));
+            case Refused(int fence) -> out.writeByte(8).writeInt(fence);
+            case Fence() -> out.writeByte(9);
+            case Fenced(LogSummary log, boolean counts, long leaseMillis, long leaseHolder) -> {
+                writeSummary(log, out.writeByte(10));
+                out.writeBoolean(counts).writeLong(leaseMillis).writeLong(leaseHolder);
+            }
+            case Fetch(long ticket, LogSummary log, LogMark target) -> {
+                writeSummary(log, out.writeByte(11).writeLong(ticket));
+                writeMark(target, out);
+            }
+            case Fetched(long ticket, boolean hasTarget) ->
+                out.writeByte(12).writeLong(ticket).writeBoolean(hasTarget);
+        }
+    }
+
+    private static Item.Body readBody(ByteBuf in) {
+        int tag = in.readByte();
+        return switch (tag) {
+            case 1 -> new Append(new LogRecord(readBytes(in)));
+            case 2 -> new Synced(in.readLong());
+            case 3 -> new Durable(readMark(in));
+            case 4 -> new Probe(readMark(in));
+            case 5 -> new Holds(readSummary(in));
+            case 6 -> new Resume(in.readLong(), in.readLong());
+            case 7 -> new Install(readBytes(in));
+            case 8 -> new Refused(in.readInt());
+            case 9 -> new Fence();
+            case 10 -> new Fenced(readSummary(in), in.readBoolean(), in.readLong(), in.readLong());
+            case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in));
+            case 12 -> new Fetched(in.readLong(), in.readBoolean());
+            default -> throw new IllegalArgumentException("No log item has tag " + tag);
+        };
+    }
+
+    private static void writeBytes(MemorySegment bytes, ByteBuf out) {
+        out.writeInt((int) bytes.byteSize()).writeBytes(bytes.asByteBuffer());
+    }
+
+    private static MemorySegment readBytes(ByteBuf in) {
+        int length = in.readInt();
+        MemorySegment bytes = MemorySegment.ofArray(in.array()).asSlice(in.readerIndex(), length);
+        in.skipBytes(length);
+        return bytes;
+    }
+
+    private static void writeMark(LogMark mark, ByteBuf out) {
+        out.writeLong(mark.recordNumber()).writeLong(mark.position());
+    }
+
+    private static LogMark readMark(ByteBuf in) {
+        return new LogMark(in.readLong(), in.readLong());
+    }
+
+    private static void writeSummary(LogSummary log, ByteBuf out) {
+        out.writeLong(log.committed()).writeInt(log.epochEnds().size());
+        log.epochEnds().forEach(mark -> writeMark(mark, out));
+    }
+
+    private static LogSummary readSummary(ByteBuf in) {
+        long committed = in.readLong();
+        List<LogMark> epochEnds = new ArrayList<>(2);
+        for (int left = in.readInt(); left > 0; left--) {
+            epochEnds.add(readMark(in));
+        }
+        return new LogSummary(committed, epochEnds);
+    }
+}

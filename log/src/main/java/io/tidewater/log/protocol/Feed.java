@@ -1,0 +1,135 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.LogSummary;
+import io.tidewater.log.replica.Replica;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/** One partition's share of a {@link Link}. It sends from the log, so keeping up and catching up are the same thing. */
+final class Feed {
+    /** What an item counts for in the stream, beyond the bytes that it carries. */
+    private static final int ITEM_BYTES = 40;
+
+    private enum Step {
+        PROBE,
+        AWAIT_ANSWER,
+        RESUME,
+        STREAM,
+        STOPPED
+    }
+
+    final Link link;
+
+    /** Whether it is in the link's queue. */
+    boolean queued;
+
+    private final Leadership leadership;
+    private final Replica replica;
+    private Step step = Step.PROBE;
+    private long sent;
+    private long durableSent;
+    private long synced;
+    private long earlierLeaseUntilMillis = Long.MIN_VALUE;
+
+    Feed(Leadership leadership, Replica replica, Link link) {
+        this.leadership = leadership;
+        this.replica = replica;
+        this.link = link;
+    }
+
+    /** The last record that the follower has fsynced. */
+    long synced() {
+        return synced;
+    }
+
+    /** Whether the follower has taken this epoch in this session. */
+    boolean isFollowed() {
+        return step == Step.RESUME || step == Step.STREAM;
+    }
+
+    long leaseUntilMillis() {
+        return isFollowed() ? link.leaseUntilMillis() : earlierLeaseUntilMillis;
+    }
+
+    void wake() {
+        if (step == Step.STREAM) {
+            link.wake(this);
+        }
+    }
+
+    /** The session is over. The follower may have restarted with less than it had. */
+    void restart() {
+        earlierLeaseUntilMillis = leaseUntilMillis();
+        synced = 0;
+        step = Step.PROBE;
+        link.wake(this);
+    }
+
+    void stop() {
+        step = Step.STOPPED;
+        link.remove(this);
+    }
+
+    void onHolds(LogSummary log) {
+        if (step == Step.AWAIT_ANSWER) {
+            sent = replica.sharedWith(log);
+            step = Step.RESUME;
+            link.wake(this);
+        }
+    }
+
+    void onSynced(long number) {
+        synced = number;
+    }
+
+    void probeAgainLater() {
+        step = Step.PROBE;
+        link.park(this);
+    }
+
+    /** Adds about as many bytes of items as there is room for, and returns how many. */
+    int fill(List<Item> items, int roomBytes) {
+        if (step == Step.PROBE) {
+            step = Step.AWAIT_ANSWER;
+            return add(items, new Item.Probe(replica.mark(replica.durableNumber())), 0);
+        }
+        if (!isFollowed()) {
+            return 0;
+        }
+        int bytes = 0;
+        if (sent < replica.baseNumber()) {
+            MemorySegment snapshot = replica.snapshot().encode();
+            bytes += add(items, new Item.Install(snapshot), snapshot.byteSize());
+            sent = replica.durableNumber();
+            step = Step.RESUME;
+        }
+        if (step == Step.RESUME) {
+            bytes += add(items, new Item.Resume(sent, replica.lastNumber()), 0);
+            durableSent = 0;
+            step = Step.STREAM;
+        }
+        if (link.fill() >= Admission.OVERFULL && leadership.canDoWithout(this)) {
+            link.park(this);
+        } else {
+            while (sent < replica.lastNumber() && bytes < roomBytes) {
+                LogRecord record = replica.read(++sent);
+                bytes += add(items, new Item.Append(record), record.sizeBytes());
+            }
+            if (sent < replica.lastNumber()) {
+                link.wake(this);
+            }
+        }
+        long durable = Math.min(sent, replica.durableNumber());
+        if (durable > durableSent) {
+            durableSent = durable;
+            bytes += add(items, new Item.Durable(replica.mark(durable)), 0);
+        }
+        return bytes;
+    }
+
+    private int add(List<Item> items, Item.Body body, long carriedBytes) {
+        items.add(new Item(replica.id(), leadership.epoch(), body));
+        return ITEM_BYTES + (int) carriedBytes;
+    }
+}

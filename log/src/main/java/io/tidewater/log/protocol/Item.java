@@ -1,0 +1,55 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.LogSummary;
+import io.tidewater.spi.log.LogMark;
+import java.lang.foreign.MemorySegment;
+
+/** The part of a {@link Message} that concerns one partition in one epoch. */
+public record Item(PartitionId partition, int epoch, Body body) {
+    /** What an item says. */
+    public sealed interface Body {}
+
+    /** Leader to follower: makes the sender this partition's leader, and asks for a {@link Holds}. */
+    public record Probe(LogMark durable) implements Body {}
+
+    /** Leader to follower: records follow from {@code shared}. The log had reached {@code target} after the probe. */
+    public record Resume(long shared, long target) implements Body {}
+
+    /** An encoded {@link io.tidewater.log.replica.Snapshot}, which replaces the receiver's log. */
+    public record Install(MemorySegment snapshot) implements Body {}
+
+    /** The next record. */
+    public record Append(LogRecord record) implements Body {}
+
+    /** Leader to follower: the catalog holds all up to here. */
+    public record Durable(LogMark mark) implements Body {}
+
+    /** Follower to leader: what it has. */
+    public record Holds(LogSummary log) implements Body {}
+
+    /** Follower to leader: it has fsynced the leader's log this far. */
+    public record Synced(long number) implements Body {}
+
+    /** Follower to leader: it knows a later epoch or, with 0, has not heard of the table yet. */
+    public record Refused(int fence) implements Body {}
+
+    /** New leader to replica: take nothing more from earlier epochs, and answer with {@link Fenced}. */
+    public record Fence() implements Body {}
+
+    /**
+     * A replica's answer to a fence.
+     *
+     * @param counts whether it is sure to hold all that it ever acknowledged
+     * @param leaseMillis how much longer an earlier leader may rely on it
+     * @param leaseHolder the run of that leader, or 0 if it is not known
+     */
+    public record Fenced(LogSummary log, boolean counts, long leaseMillis, long leaseHolder) implements Body {}
+
+    /** New leader to the replica with the highest log: send what follows my log, towards {@code target}. */
+    public record Fetch(long ticket, LogSummary log, LogMark target) implements Body {}
+
+    /** Comes before the {@link Install} and {@link Append} items that answer a fetch. */
+    public record Fetched(long ticket, boolean hasTarget) implements Body {}
+}

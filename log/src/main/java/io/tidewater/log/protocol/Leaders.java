@@ -1,0 +1,138 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The leader's side of a node: its links, and those of its leaderships that have work in hand. Idle ones cost nothing. */
+final class Leaders {
+    private final Local local;
+    private final Partitions partitions;
+    private final Map<String, Link> links = new TreeMap<>();
+    private final Set<Leadership> busy = new LinkedHashSet<>();
+    private final Set<Table> progressed = new LinkedHashSet<>();
+    private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
+    private long seenSynced;
+    private long unreplicatedBytes;
+    private int waiters;
+
+    Leaders(Local local, Partitions partitions) {
+        this.local = local;
+        this.partitions = partitions;
+    }
+
+    Link link(String nodeId) {
+        return links.computeIfAbsent(nodeId, _ -> new Link(local, nodeId));
+    }
+
+    /** Keeps in touch with just these nodes. */
+    void setPeers(Set<String> peers) {
+        peers.forEach(this::link);
+        links.forEach((nodeId, link) -> link.setInUse(peers.contains(nodeId)));
+    }
+
+    /** Takes over a partition whose log ends in this epoch's start record. */
+    void lead(Partition partition, Assignment assignment, long notBeforeMillis) {
+        Leadership leadership = new Leadership(this, local, partition, assignment, notBeforeMillis);
+        for (String replica : assignment.replicas()) {
+            if (!replica.equals(local.nodeId())) {
+                leadership.addFollower(link(replica));
+            }
+        }
+        partition.leadership = leadership;
+        partition.owesTail = false;
+        busy.add(leadership);
+    }
+
+    void onAck(Link link, Message.Ack ack) {
+        if (!link.onAck(ack)) {
+            return;
+        }
+        for (Item item : ack.items()) {
+            Partition partition = partitions.find(item.partition());
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null && leadership.epoch() == item.epoch()) {
+                long before = leadership.partition.replica.uncommittedBytes();
+                leadership.onAnswer(link, item.body());
+                unreplicatedBytes -= before - leadership.partition.replica.uncommittedBytes();
+            }
+        }
+    }
+
+    void markBusy(Leadership leadership) {
+        busy.add(leadership);
+    }
+
+    void progressed(Table table) {
+        progressed.add(table);
+    }
+
+    void activate(PartitionId id, int epoch) {
+        activations.put(id, epoch);
+    }
+
+    void countWaiters(int change) {
+        waiters += change;
+    }
+
+    int waiters() {
+        return waiters;
+    }
+
+    void countUnreplicated(long bytes) {
+        unreplicatedBytes += bytes;
+    }
+
+    /** Leaves out partitions without a quorum, whose stuck rows must not close the window on healthy ones. */
+    long unreplicatedBytes() {
+        return Math.max(0, unreplicatedBytes);
+    }
+
+    void forgive(long millis) {
+        links.values().forEach(link -> link.forgive(millis));
+    }
+
+    void tick(long nowMillis) {
+        links.values().forEach(link -> link.tick(nowMillis));
+        advanceBusy();
+        for (Leadership leadership : List.copyOf(busy)) {
+            leadership.expireWaiters(nowMillis);
+        }
+    }
+
+    /** Sends, commits and reports what the turn's events have brought about. */
+    void finishTurn() {
+        links.values().forEach(Link::pump);
+        if (seenSynced != local.wal().synced()) {
+            seenSynced = local.wal().synced();
+            advanceBusy();
+        }
+        if (!activations.isEmpty()) {
+            local.world().activate(new LinkedHashMap<>(activations));
+            activations.clear();
+        }
+        progressed.forEach(table -> local.world().progressed(table.id));
+        progressed.clear();
+    }
+
+    private void advanceBusy() {
+        long now = local.now();
+        unreplicatedBytes = 0;
+        for (Leadership leadership : new ArrayList<>(busy)) {
+            if (leadership.isBusy()) {
+                leadership.advance();
+            }
+            if (!leadership.isBusy()) {
+                busy.remove(leadership);
+            } else if (leadership.isServing() && leadership.hasQuorum(now)) {
+                unreplicatedBytes += leadership.partition.replica.uncommittedBytes();
+            }
+        }
+    }
+}

@@ -1,0 +1,303 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.Producer;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.LogMark;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.ToLongFunction;
+
+/**
+ * One epoch of one partition on its leader, from the moment that the start record is in its log.
+ *
+ * <pre>
+ * STARTING -> SERVING -> RETIRING -> STOPPED     (any phase may stop at once)
+ * </pre>
+ *
+ * It serves once the start record is on a quorum, earlier leases have run out, and the replica set is active. Until then
+ * it commits nothing, since a later recovery from the old replica set may not find this log.
+ */
+final class Leadership {
+    private enum Phase {
+        STARTING,
+        SERVING,
+        /** A later epoch exists. Writes under way are finished, and no others are taken. */
+        RETIRING,
+        STOPPED
+    }
+
+    /** A producer as of the end of the log, where the replica knows it as of the last commit. */
+    static final class Writer {
+        final Producer producer;
+        final Usage usage = new Usage();
+
+        /** Once this record is committed, so is everything in {@link #producer}. */
+        long lastRecord;
+
+        Writer(Producer producer) {
+            this.producer = producer;
+        }
+    }
+
+    final Partition partition;
+
+    private final Leaders leaders;
+    private final Local local;
+    private final Replica replica;
+    private final int epoch;
+    private final long startRecord;
+    private final long recovered;
+    private final long notBeforeMillis;
+    private final List<Feed> feeds = new ArrayList<>(2);
+    private final int quorum;
+    private final long[] votes;
+    private final Map<String, Writer> writers = new HashMap<>();
+    private final PriorityQueue<Waiter<?>> waiters =
+            new PriorityQueue<>(2, Comparator.comparingLong(Waiter::recordNumber));
+
+    private Phase phase = Phase.STARTING;
+    private long retiredMillis;
+    private boolean activationReported;
+    private boolean rolloverRequested;
+
+    Leadership(Leaders leaders, Local local, Partition partition, Assignment assignment, long notBeforeMillis) {
+        this.leaders = leaders;
+        this.local = local;
+        this.partition = partition;
+        this.replica = partition.replica;
+        this.epoch = assignment.epoch();
+        this.startRecord = replica.lastNumber();
+        this.recovered = replica.mark(startRecord - 1).position();
+        this.notBeforeMillis = notBeforeMillis;
+        this.quorum = assignment.replicas().size() / 2 + 1;
+        this.votes = new long[assignment.replicas().size()];
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    boolean isServing() {
+        return phase == Phase.SERVING;
+    }
+
+    /** Whether it has sequenced something for a client that no quorum has yet. */
+    boolean owesRows() {
+        return phase != Phase.STARTING && hasUnreplicated();
+    }
+
+    /** Whether time or a local sync can change anything. */
+    boolean isBusy() {
+        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts || !waiters.isEmpty());
+    }
+
+    void addFollower(Link link) {
+        Feed feed = new Feed(this, replica, link);
+        feeds.add(feed);
+        link.add(feed);
+    }
+
+    /** The empty name stands for all who write without one. */
+    Writer writer(String name) {
+        return writers.computeIfAbsent(name, _ -> new Writer(replica.copyOfProducer(name)));
+    }
+
+    /** Lets go of a producer that has only been refused, so that such requests cost no memory. */
+    void forgetIfIdle(String name, Writer writer) {
+        if (writer.lastRecord == 0) {
+            writers.remove(name);
+        }
+    }
+
+    /** False if the disk is full. */
+    boolean append(LogRecord.Kind kind, long position, LogRecord.Origin origin, MemorySegment batch) {
+        if (!replica.append(kind, position, origin, batch)) {
+            return false;
+        }
+        feeds.forEach(Feed::wake);
+        leaders.markBusy(this);
+        if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {
+            rolloverRequested = true;
+            local.world().requestEpochs(Map.of(replica.id(), epoch));
+        }
+        return true;
+    }
+
+    void await(Waiter<?> waiter) {
+        if (waiter.recordNumber() <= replica.committedNumber()) {
+            waiter.release();
+        } else {
+            waiters.add(waiter);
+            leaders.countWaiters(1);
+        }
+    }
+
+    void onAnswer(Link link, Item.Body answer) {
+        for (Feed feed : feeds) {
+            if (!feed.link.equals(link)) {
+                continue;
+            }
+            switch (answer) {
+                case Item.Synced(long number) -> {
+                    feed.onSynced(number);
+                    advance();
+                }
+                case Item.Holds holds -> feed.onHolds(holds.log());
+                case Item.Refused(int fence) when fence > epoch -> partition.stopLeading();
+                default -> feed.probeAgainLater();
+            }
+        }
+    }
+
+    void learnDurable(LogMark mark) {
+        long before = replica.durableNumber();
+        replica.learnDurable(mark);
+        if (replica.durableNumber() > before) {
+            feeds.forEach(Feed::wake);
+            advance();
+        }
+    }
+
+    /** Commits what a quorum has synced, and answers those who waited for it. */
+    void advance() {
+        long syncedHere = replica.syncedNumber();
+        partition.counts |= syncedHere >= startRecord;
+        long syncedByQuorum = byQuorum(syncedHere, Feed::synced);
+        if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
+            return;
+        }
+        if (syncedByQuorum > replica.committedNumber()) {
+            replica.commit(syncedByQuorum);
+            leaders.progressed(partition.table);
+        }
+        if (phase == Phase.STARTING) {
+            phase = Phase.SERVING;
+            replica.setLed(true);
+            leaders.progressed(partition.table);
+        }
+        while (!waiters.isEmpty() && waiters.element().recordNumber() <= replica.committedNumber()) {
+            leaders.countWaiters(-1);
+            waiters.remove().release();
+        }
+    }
+
+    void expireWaiters(long nowMillis) {
+        List<Waiter<?>> expired = waiters.stream()
+                .filter(waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS)
+                .toList();
+        if (!expired.isEmpty()) {
+            waiters.removeIf(waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS);
+            abandon(expired, ErrorCode.TIMEOUT, "was not replicated in time");
+        }
+    }
+
+    /** Until then no other leader answers anything. */
+    long leaseUntilMillis() {
+        return byQuorum(Long.MAX_VALUE, Feed::leaseUntilMillis);
+    }
+
+    boolean hasQuorum(long nowMillis) {
+        return byQuorum(1, feed -> feed.link.isAlive(nowMillis) ? 1 : 0) == 1;
+    }
+
+    /** How full the fullest follower is, of the emptiest live ones that make a quorum with this node. */
+    float followerFill(long nowMillis) {
+        // The bits of floats that are not negative sort as the floats do.
+        ToLongFunction<Feed> emptiness =
+                feed -> -Float.floatToIntBits(feed.link.isAlive(nowMillis) ? feed.link.fill() : Float.MAX_VALUE);
+        return Float.intBitsToFloat((int) -byQuorum(0, emptiness));
+    }
+
+    /** Whether a quorum with room is left if nothing more is sent to this follower. */
+    boolean canDoWithout(Feed full) {
+        long now = local.now();
+        ToLongFunction<Feed> usable = feed -> !feed.equals(full)
+                        && feed.isFollowed()
+                        && feed.link.isAlive(now)
+                        && feed.link.fill() < Admission.OVERFULL
+                ? 1
+                : 0;
+        return byQuorum(1, usable) == 1;
+    }
+
+    LedPartition figures(long nowMillis) {
+        Waiter<?> oldest = waiters.peek();
+        return new LedPartition(
+                replica.id().partition(),
+                epoch,
+                recovered,
+                replica.last().position(),
+                replica.committedPosition(),
+                oldest == null ? 0 : nowMillis - oldest.sinceMillis());
+    }
+
+    /** Takes no more writes, and says whether it is ready to stop. */
+    boolean retire() {
+        if (phase == Phase.SERVING) {
+            phase = Phase.RETIRING;
+            retiredMillis = local.now();
+        }
+        return phase != Phase.RETIRING || !hasUnreplicated() || local.now() - retiredMillis >= Timing.HANDOVER_MILLIS;
+    }
+
+    void stop() {
+        if (phase != Phase.STARTING) {
+            partition.owesTail = hasUnreplicated();
+            replica.setLed(false);
+            leaders.progressed(partition.table);
+        }
+        phase = Phase.STOPPED;
+        feeds.forEach(Feed::stop);
+        List<Waiter<?>> left = List.copyOf(waiters);
+        waiters.clear();
+        abandon(left, ErrorCode.NOT_LEADER, "was not replicated before this node stopped leading");
+    }
+
+    private boolean hasUnreplicated() {
+        return replica.committedNumber() < replica.lastNumber();
+    }
+
+    private boolean mayServe() {
+        Assignment assignment = partition.assignment();
+        if (assignment.epoch() != epoch || local.now() < notBeforeMillis) {
+            return false;
+        }
+        if (!assignment.isActive() && !activationReported) {
+            activationReported = true;
+            leaders.activate(replica.id(), epoch);
+        }
+        return assignment.isActive();
+    }
+
+    private void abandon(List<Waiter<?>> abandoned, ErrorCode code, String what) {
+        leaders.countWaiters(-abandoned.size());
+        for (Waiter<?> waiter : abandoned) {
+            waiter.abandon(
+                    code, "The record in partition " + replica.id().partition() + " on " + local.nodeId() + " " + what);
+        }
+    }
+
+    /** The highest value that a quorum of the replicas has reached. */
+    private long byQuorum(long own, ToLongFunction<Feed> ofFollower) {
+        votes[0] = own;
+        for (int at = 0; at < feeds.size(); at++) {
+            votes[at + 1] = ofFollower.applyAsLong(feeds.get(at));
+        }
+        if (votes.length == 3) {
+            return Math.max(Math.min(votes[0], votes[1]), Math.min(Math.max(votes[0], votes[1]), votes[2]));
+        }
+        Arrays.sort(votes);
+        return votes[votes.length - quorum];
+    }
+}

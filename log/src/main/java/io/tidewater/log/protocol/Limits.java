@@ -1,0 +1,20 @@
+package io.tidewater.log.protocol;
+
+/**
+ * The sizes that a node's log works within.
+ *
+ * @param backlogBytes for records that are not durable yet, as leader or follower
+ * @param backlogRecords for the same, since each takes 20 to 30 bytes of heap
+ * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
+ * @param windowBytes of durable records that are kept for queries and for followers that lag
+ * @param residentBytes of the log's files that stay mapped in
+ * @param rolloverIndex at which a leader asks for a new epoch
+ */
+public record Limits(
+        long backlogBytes,
+        long backlogRecords,
+        long unreplicatedBytes,
+        long windowBytes,
+        long residentBytes,
+        int segmentBytes,
+        long rolloverIndex) {}

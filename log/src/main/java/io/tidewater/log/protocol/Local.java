@@ -1,0 +1,23 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.wal.Wal;
+import java.util.random.RandomGenerator;
+
+/** What every part of one node's protocol shares. */
+record Local(
+        String nodeId,
+        long runId,
+        Limits limits,
+        Surroundings world,
+        RandomGenerator random,
+        Wal wal,
+        Backlog backlog) {
+    long now() {
+        return world.nowMillis();
+    }
+
+    void send(String to, Message message) {
+        world.send(to, new Envelope(wal.incarnation(), runId, message));
+    }
+}

@@ -1,0 +1,305 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.replica.Backlog;
+import io.tidewater.log.replica.HotReader;
+import io.tidewater.log.replica.Replay;
+import io.tidewater.log.replica.Trimmer;
+import io.tidewater.log.wal.Disk;
+import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.node.Metrics;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of one node's log. A driver calls {@link #replay} once, and then works in turns: it hands in whatever events
+ * have gathered and calls {@link #finishTurn}, which writes and sends for all of them together. If any call throws, the
+ * driver must call {@link #stop} and nothing else ever again.
+ */
+public final class LogNode {
+    private static final long UPKEEP_MILLIS = 200;
+
+    private final Local local;
+    private final HotReader reader;
+    private final Partitions partitions;
+    private final Leaders leaders;
+    private final Recoveries recoveries;
+    private final Trimmer trimmer;
+    private final Admission admission;
+    private final Sequencer sequencer;
+    private final Map<String, Upstream> upstreams = new TreeMap<>();
+
+    private long tickedMillis;
+    private long upkeepMillis;
+    private boolean draining;
+    private @Nullable Boolean reportedCaughtUp;
+    private boolean mayHaveFallenBehind;
+    private volatile Load load = Load.IDLE;
+
+    public LogNode(
+            String nodeId,
+            long runId,
+            Limits limits,
+            Disk disk,
+            Surroundings world,
+            RandomGenerator random,
+            Metrics metrics) {
+        Wal wal = new Wal(disk, limits.segmentBytes(), random);
+        local = new Local(nodeId, runId, limits, world, random, wal, new Backlog());
+        reader = new HotReader(wal);
+        partitions = new Partitions(local, reader);
+        leaders = new Leaders(local, partitions);
+        recoveries = new Recoveries(local, partitions, leaders);
+        trimmer = new Trimmer(wal, local.backlog(), limits.windowBytes(), limits.segmentBytes());
+        admission = new Admission(local, leaders, trimmer, metrics);
+        sequencer = new Sequencer(local, admission, metrics);
+        tickedMillis = local.now();
+        upkeepMillis = tickedMillis;
+    }
+
+    public static Problem notLeader(String nodeId, int partition) {
+        return Problem.of(ErrorCode.NOT_LEADER, "Node " + nodeId + " does not lead partition " + partition + " now")
+                .withOutcome(Outcome.NOT_WRITTEN);
+    }
+
+    /** For any thread. */
+    public HotReader reader() {
+        return reader;
+    }
+
+    /** For any thread. */
+    public Load load() {
+        return load;
+    }
+
+    /** Reads what earlier runs left on the disk. */
+    public void replay() {
+        partitions.restore(Replay.run(local.wal(), local.backlog()));
+    }
+
+    /** The first state must be no older than this run's registration. Until then the node says nothing to anyone. */
+    public void onState(ClusterState state) {
+        if (state.incarnation() == 0) {
+            return;
+        }
+        partitions.apply(state, this::onAssignment);
+        Set<String> peers = new HashSet<>();
+        for (Partition partition : partitions.all()) {
+            peers.addAll(partition.assignment().replicas());
+            peers.addAll(partition.assignment().activeReplicas());
+        }
+        peers.remove(local.nodeId());
+        leaders.setPeers(peers);
+        recoveries.wake();
+        mayHaveFallenBehind = true;
+    }
+
+    public void onMessage(String from, Envelope envelope) {
+        if (!isRegistered() || envelope.incarnation() != partitions.state().incarnation()) {
+            return;
+        }
+        switch (envelope.message()) {
+            case Message.Ping ping -> upstream(from, envelope.runId()).onPing(ping, admission.fill());
+            case Message.Push push -> {
+                Upstream upstream = upstreams.get(from);
+                if (upstream != null) {
+                    upstream.onPush(push);
+                }
+            }
+            case Message.Pong pong -> leaders.link(from).onPong(pong);
+            case Message.SessionEnded _ -> leaders.link(from).ping();
+            case Message.Ack ack -> leaders.onAck(leaders.link(from), ack);
+            case Message.Ask ask -> Witness.answer(local, partitions, from, envelope.runId(), ask.items());
+            case Message.Tell tell -> recoveries.onTell(from, envelope.runId(), tell.items());
+        }
+    }
+
+    public void onDisconnect(String nodeId) {
+        leaders.link(nodeId).onDisconnect();
+        recoveries.wake();
+    }
+
+    /** {@code checksum} is the batch's, which the caller's thread has time to compute. */
+    public void append(WriteRequest request, int checksum, Call<WriteAck> call) {
+        Leadership leadership = serving(request.tableId(), request.partition(), call, true);
+        if (leadership != null) {
+            sequencer.append(leadership, request, checksum, call);
+        }
+    }
+
+    public void status(StatusRequest request, Call<WriteStatus> call) {
+        Table table = partitions.table(request.tableId());
+        int partition = table == null ? 0 : PartitionId.ofProducer(request.producer(), table.partitions.length);
+        Leadership leadership = serving(request.tableId(), partition, call, true);
+        if (leadership != null) {
+            sequencer.status(leadership, request, call);
+        }
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#await}. */
+    public void await(Token.Mark mark, Level level, Call<Void> call) {
+        Leadership leadership = serving(mark.tableId(), mark.partition(), call, false);
+        if (leadership != null) {
+            sequencer.await(leadership, mark.position(), level, call);
+        }
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#prove}. */
+    public List<LedPartition> prove(long tableId) {
+        Table table = partitions.table(tableId);
+        List<LedPartition> proved = new ArrayList<>();
+        // Only this thread changes the figures, so they are the same now as when they are copied.
+        long now = local.now();
+        for (int number = 0; table != null && number < table.partitions.length; number++) {
+            Partition partition = table.partitions[number];
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null && leadership.isServing() && leadership.leaseUntilMillis() > now) {
+                proved.add(leadership.figures(now));
+            }
+        }
+        return proved;
+    }
+
+    /** See {@link io.tidewater.spi.log.SealSource#markDurable}. */
+    public void markDurable(long tableId, List<LogMark> ends) {
+        for (int number = 0; number < ends.size(); number++) {
+            Partition partition = partitions.find(tableId, number);
+            if (partition != null && partition.leadership != null) {
+                partition.leadership.learnDurable(ends.get(number));
+            } else if (partition != null) {
+                partition.replica.learnDurable(ends.get(number));
+            }
+        }
+    }
+
+    /** Takes no more writes, and says whether all that were accepted are safe on other nodes. */
+    public boolean drain() {
+        draining = true;
+        return partitions.all().stream()
+                .noneMatch(partition ->
+                        partition.owesTail || (partition.leadership != null && partition.leadership.owesRows()));
+    }
+
+    /** Whether a partition that has been assigned to another node has yet to be taken over from this one. */
+    public boolean awaitsSuccessor() {
+        return partitions.all().stream()
+                .anyMatch(partition -> partition.leadership != null
+                        && partition.leadership.epoch() < partition.assignment().epoch());
+    }
+
+    /** Fails every request in hand. It touches no disk. */
+    public void stop() {
+        partitions.all().forEach(Partition::stopLeading);
+    }
+
+    /** To be called every {@link Timing#TICK_MILLIS}. */
+    public void tick() {
+        long now = local.now();
+        if (now - tickedMillis > Timing.PING_MILLIS) {
+            leaders.forgive(now - tickedMillis);
+        }
+        tickedMillis = now;
+        if (!isRegistered()) {
+            return;
+        }
+        leaders.tick(now);
+        recoveries.wake();
+        trimmer.step(partitions.replicas());
+        load = admission.tick(now);
+        if (now - upkeepMillis >= UPKEEP_MILLIS) {
+            upkeepMillis = now;
+            local.wal().tick(now, local.limits().residentBytes());
+        }
+        reportCaughtUp();
+    }
+
+    public void finishTurn() {
+        if (!isRegistered()) {
+            return;
+        }
+        recoveries.finishTurn();
+        // The disk starts on the turn's records before they are sent, and the two then work side by side.
+        local.wal().sync();
+        float fill = admission.fill();
+        for (Upstream upstream : upstreams.values()) {
+            upstream.acknowledge(fill);
+            mayHaveFallenBehind |= upstream.takeFellBehind();
+        }
+        leaders.finishTurn();
+    }
+
+    private boolean isRegistered() {
+        return partitions.state().incarnation() != 0;
+    }
+
+    private void onAssignment(Partition partition, @Nullable Assignment previous) {
+        Assignment assignment = partition.assignment();
+        partition.readyToYield(assignment.epoch());
+        if (previous != null && previous.epoch() == assignment.epoch()) {
+            if (partition.leadership != null) {
+                partition.leadership.advance();
+            }
+        } else if (assignment.leader().equals(local.nodeId()) && assignment.leaderRunId() == local.runId()) {
+            boolean handsOver = previous != null
+                    && !previous.leader().equals(local.nodeId())
+                    && assignment.activeReplicas().contains(previous.leader());
+            recoveries.begin(partition, handsOver && previous != null ? previous.leader() : null);
+        }
+    }
+
+    private Upstream upstream(String nodeId, long runId) {
+        Upstream known = upstreams.get(nodeId);
+        if (known == null || known.runId() != runId) {
+            known = new Upstream(local, partitions, nodeId, runId);
+            upstreams.put(nodeId, known);
+        }
+        return known;
+    }
+
+    /** Refuses the call if it returns null. */
+    private @Nullable Leadership serving(long tableId, int number, Call<?> call, boolean mayWrite) {
+        Partition partition = partitions.find(tableId, number);
+        Leadership leadership = partition == null ? null : partition.leadership;
+        Problem refusal = leadership == null || !leadership.isServing() || (draining && mayWrite)
+                ? notLeader(local.nodeId(), number)
+                : admission.admitWaiter();
+        if (refusal != null) {
+            call.refuse(refusal);
+            return null;
+        }
+        return leadership;
+    }
+
+    private void reportCaughtUp() {
+        if (!mayHaveFallenBehind) {
+            return;
+        }
+        Boolean caughtUp = partitions.all().stream()
+                .allMatch(partition ->
+                        partition.counts || !partition.assignment().replicas().contains(local.nodeId()));
+        mayHaveFallenBehind = !caughtUp;
+        if (!caughtUp.equals(reportedCaughtUp)) {
+            reportedCaughtUp = caughtUp;
+            local.world().reportCaughtUp(caughtUp);
+        }
+    }
+}

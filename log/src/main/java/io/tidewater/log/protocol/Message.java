@@ -1,0 +1,34 @@
+package io.tidewater.log.protocol;
+
+import java.util.List;
+
+/**
+ * What logs say to each other. A leader's stream to a follower runs in a <em>session</em>, which the follower names. Any
+ * loss, and any fence against the leader, ends the session, and the next starts by probing every partition again.
+ */
+public sealed interface Message {
+    /** Asks for a lease and, with session 0, for a fresh session. */
+    record Ping(long sentMillis, long session) implements Message {}
+
+    /**
+     * Grants a lease on the partitions that were probed in this session.
+     *
+     * @param fill the share of the sender's tightest budget that is in use
+     */
+    record Pong(long askerRunId, long sentMillis, long session, float fill) implements Message {}
+
+    /** Saves the leader from waiting until its next ping to learn that the session is over. */
+    record SessionEnded() implements Message {}
+
+    /** The stretch {@code [from, through)} of a stream, measured in bytes of work. */
+    record Push(long session, long from, long through, boolean opensSession, List<Item> items) implements Message {}
+
+    /** All that the stretch brought is fsynced. */
+    record Ack(long session, long from, long through, float fill, List<Item> items) implements Message {}
+
+    /** A new leader's {@link Item.Fence} or {@link Item.Fetch} items. */
+    record Ask(List<Item> items) implements Message {}
+
+    /** The answer to an {@link Ask}. */
+    record Tell(List<Item> items) implements Message {}
+}

@@ -1,0 +1,102 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.spi.cluster.Assignment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's part in one partition. At any time it follows one leader, recovers, leads, or does none of these.
+ *
+ * <p>Nothing here is stored. A restarted node takes its fence from the controller, assumes that it granted a lease, and
+ * does not count until it has caught up.
+ */
+final class Partition {
+    static final long UNKNOWN_HOLDER = 0;
+
+    final Table table;
+    final Replica replica;
+
+    /** Whether this replica is sure to hold all that it ever acknowledged, and so counts toward a recovery. */
+    boolean counts;
+
+    /** The record with which it will count, once that is synced. */
+    long catchUpTarget = Long.MAX_VALUE;
+
+    /** Whether it led, and may hold accepted rows that its successor has yet to fetch. */
+    boolean owesTail;
+
+    @Nullable
+    Leadership leadership;
+
+    private int fence;
+    private @Nullable Upstream leader;
+    private long leaseUntilMillis;
+    private long leaseHolder = UNKNOWN_HOLDER;
+
+    Partition(Table table, Replica replica, int fence, long leaseUntilMillis) {
+        this.table = table;
+        this.replica = replica;
+        this.fence = fence;
+        this.leaseUntilMillis = leaseUntilMillis;
+    }
+
+    PartitionId id() {
+        return replica.id();
+    }
+
+    Assignment assignment() {
+        return table.assignments.get(id().partition());
+    }
+
+    /** Nothing of a lower epoch is taken. */
+    int fence() {
+        return fence;
+    }
+
+    boolean follows(Upstream upstream, int epoch) {
+        return upstream.equals(leader) && epoch == fence;
+    }
+
+    void follow(Upstream upstream) {
+        leader = upstream;
+        owesTail = false;
+    }
+
+    /** Shuts out the leader so far, on behalf of the given run, and remembers how long it may still rely on this node. */
+    void raiseFence(int epoch, long byRunId, long nowMillis) {
+        if (epoch <= fence) {
+            return;
+        }
+        fence = epoch;
+        catchUpTarget = Long.MAX_VALUE;
+        stopLeading();
+        // A leader that moves on to its own next epoch has stopped the old one itself.
+        if (leader != null && leader.runId() != byRunId) {
+            boolean another = leaseUntilMillis > nowMillis && leaseHolder != leader.runId();
+            leaseHolder = another ? UNKNOWN_HOLDER : leader.runId();
+            leaseUntilMillis = Math.max(leaseUntilMillis, leader.grantedUntilMillis());
+            leader.endSession();
+        }
+        leader = null;
+        if (!replica.isWhole()) {
+            replica.discard();
+        }
+    }
+
+    Item.Fenced answerFence(long nowMillis) {
+        return new Item.Fenced(replica.summary(), counts, Math.max(0, leaseUntilMillis - nowMillis), leaseHolder);
+    }
+
+    /** Tells this node's leadership to wind up. False while it is finishing writes, which a fence would leave uncertain. */
+    boolean readyToYield(int epoch) {
+        return leadership == null || leadership.epoch() >= epoch || leadership.retire();
+    }
+
+    void stopLeading() {
+        if (leadership != null) {
+            leadership.stop();
+            leadership = null;
+        }
+    }
+}

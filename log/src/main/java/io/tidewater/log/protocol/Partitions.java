@@ -1,0 +1,164 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.log.replica.HotReader;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the partitions on this node in step with the controller's assignments. */
+final class Partitions {
+    private final Local local;
+    private final HotReader reader;
+    private final Map<Long, Table> tables = new TreeMap<>();
+    private final Map<Replica, Partition> held = new LinkedHashMap<>();
+    private final Map<PartitionId, Replica> foundOnDisk = new HashMap<>();
+    private final long inheritedLeaseUntilMillis;
+    private ClusterState state = ClusterState.UNKNOWN;
+
+    Partitions(Local local, HotReader reader) {
+        this.local = local;
+        this.reader = reader;
+        this.inheritedLeaseUntilMillis = local.now() + Timing.LEASE_GRANTED_MILLIS;
+    }
+
+    void restore(List<Replica> replicas) {
+        replicas.forEach(replica -> foundOnDisk.put(replica.id(), replica));
+    }
+
+    ClusterState state() {
+        return state;
+    }
+
+    /** A node that the controller does not know at all is taken to be down. */
+    Member.State stateOf(String nodeId) {
+        Member member = state.members().get(nodeId);
+        return member == null ? Member.State.DOWN : member.state();
+    }
+
+    Collection<Partition> all() {
+        return held.values();
+    }
+
+    Collection<Replica> replicas() {
+        return held.keySet();
+    }
+
+    @Nullable
+    Table table(long tableId) {
+        return tables.get(tableId);
+    }
+
+    @Nullable
+    Partition find(long tableId, int partition) {
+        Table table = tables.get(tableId);
+        return table == null || partition < 0 || partition >= table.partitions.length
+                ? null
+                : table.partitions[partition];
+    }
+
+    @Nullable
+    Partition find(PartitionId id) {
+        return find(id.tableId(), id.partition());
+    }
+
+    /** For a leader's first message, which may outrun the controller's news. Null if the table or epoch is not current. */
+    @Nullable
+    Partition findOrJoin(Item item) {
+        Partition partition = find(item.partition());
+        Table table = tables.get(item.partition().tableId());
+        int number = item.partition().partition();
+        if (partition == null
+                && table != null
+                && item.epoch() > table.assignments.get(number).epoch()) {
+            return join(table, number);
+        }
+        return partition;
+    }
+
+    /** {@code changed} hears each partition that stays, with its previous assignment if it had one here. */
+    void apply(ClusterState next, BiConsumer<Partition, @Nullable Assignment> changed) {
+        if (next.incarnation() != local.wal().incarnation()) {
+            List.copyOf(tables.values()).forEach(this::drop);
+            discardUnclaimed();
+            local.wal().startIncarnation(next.incarnation());
+        }
+        state = next;
+        List.copyOf(tables.values()).stream()
+                .filter(table -> !next.tables().containsKey(table.id))
+                .forEach(this::drop);
+        new TreeMap<>(next.tables()).forEach((id, placement) -> update(id, placement.assignments(), changed));
+        discardUnclaimed();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // The controller shares what has not changed.
+    private void update(long id, List<Assignment> assignments, BiConsumer<Partition, @Nullable Assignment> changed) {
+        Table known = tables.get(id);
+        List<Assignment> before = known == null ? null : known.assignments;
+        if (before == assignments) {
+            return;
+        }
+        Table table = known == null ? new Table(id, assignments) : known;
+        tables.put(id, table);
+        table.assignments = assignments;
+        for (int number = 0; number < assignments.size(); number++) {
+            Assignment assignment = assignments.get(number);
+            Assignment previous = before == null ? null : before.get(number);
+            if (assignment.equals(previous)) {
+                continue;
+            }
+            Partition partition = table.partitions[number];
+            if (assignment.replicas().contains(local.nodeId())
+                    || assignment.activeReplicas().contains(local.nodeId())) {
+                changed.accept(partition == null ? join(table, number) : partition, previous);
+            } else if (partition != null && assignment.epoch() >= partition.fence()) {
+                leave(partition);
+            }
+        }
+    }
+
+    private Partition join(Table table, int number) {
+        PartitionId id = new PartitionId(table.id, number);
+        Replica found = foundOnDisk.remove(id);
+        Replica replica = found != null ? found : new Replica(id, local.wal(), local.backlog());
+        Partition partition =
+                new Partition(table, replica, table.assignments.get(number).epoch(), inheritedLeaseUntilMillis);
+        table.partitions[number] = partition;
+        held.put(replica, partition);
+        reader.publish(table.id, table.partitions.length, number, replica);
+        return partition;
+    }
+
+    private void leave(Partition partition) {
+        Table table = partition.table;
+        partition.raiseFence(Integer.MAX_VALUE, Partition.UNKNOWN_HOLDER, local.now());
+        reader.publish(table.id, table.partitions.length, partition.id().partition(), null);
+        partition.replica.discard();
+        table.partitions[partition.id().partition()] = null;
+        held.remove(partition.replica);
+    }
+
+    private void drop(Table table) {
+        for (Partition partition : table.partitions) {
+            if (partition != null) {
+                leave(partition);
+            }
+        }
+        tables.remove(table.id);
+        reader.forget(table.id);
+    }
+
+    private void discardUnclaimed() {
+        foundOnDisk.values().forEach(Replica::discard);
+        foundOnDisk.clear();
+    }
+}

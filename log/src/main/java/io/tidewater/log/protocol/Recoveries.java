@@ -1,0 +1,118 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Runs this node's recoveries side by side, with one message to each peer and one catalog read for each table. */
+final class Recoveries {
+    private final Local local;
+    private final Partitions partitions;
+    private final Leaders leaders;
+    private final Map<PartitionId, Recovery> running = new LinkedHashMap<>();
+    private final Map<String, List<Item>> asks = new TreeMap<>();
+    private final Map<Long, List<Recovery>> awaitingCatalog = new TreeMap<>();
+    private final Set<Long> catalogsBeingRead = new HashSet<>();
+    private boolean awake;
+    private long tickets;
+
+    Recoveries(Local local, Partitions partitions, Leaders leaders) {
+        this.local = local;
+        this.partitions = partitions;
+        this.leaders = leaders;
+    }
+
+    void begin(Partition partition, @Nullable String predecessor) {
+        running.put(partition.id(), new Recovery(this, local, partition, predecessor));
+        awake = true;
+    }
+
+    void onTell(String from, long runId, List<Item> items) {
+        for (Item item : items) {
+            Recovery recovery = running.get(item.partition());
+            if (recovery != null && recovery.assignment.epoch() == item.epoch() && !recovery.isOvertaken()) {
+                recovery.onItem(from, runId, item.body());
+                awake = true;
+            }
+        }
+    }
+
+    void wake() {
+        awake = true;
+    }
+
+    void finishTurn() {
+        if (!awake) {
+            return;
+        }
+        awake = false;
+        long now = local.now();
+        running.values().removeIf(recovery -> recovery.isOvertaken() || finish(recovery, now));
+        asks.forEach((nodeId, items) -> local.send(nodeId, new Message.Ask(items)));
+        asks.clear();
+        for (long tableId : List.copyOf(awaitingCatalog.keySet())) {
+            if (catalogsBeingRead.add(tableId)) {
+                startReading(tableId, List.copyOf(awaitingCatalog.getOrDefault(tableId, List.of())));
+                awaitingCatalog.remove(tableId);
+            }
+        }
+    }
+
+    void ask(String nodeId, Item item) {
+        asks.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(item);
+    }
+
+    /** A read that is under way began before this recovery's fence, so it waits for the next. */
+    void readCatalog(Recovery recovery) {
+        awaitingCatalog
+                .computeIfAbsent(recovery.partition.table.id, _ -> new ArrayList<>())
+                .add(recovery);
+    }
+
+    long nextTicket() {
+        return ++tickets;
+    }
+
+    Member.State stateOf(String nodeId) {
+        return partitions.stateOf(nodeId);
+    }
+
+    boolean answersPings(String nodeId) {
+        return leaders.link(nodeId).isAlive(local.now());
+    }
+
+    boolean seemsAlive(String nodeId) {
+        Member.State state = stateOf(nodeId);
+        return (state == Member.State.UP || state == Member.State.LEAVING) && answersPings(nodeId);
+    }
+
+    private boolean finish(Recovery recovery, long now) {
+        boolean started = recovery.advance(now);
+        if (started) {
+            leaders.lead(recovery.partition, recovery.assignment, recovery.notBeforeMillis());
+        }
+        return started;
+    }
+
+    private void startReading(long tableId, List<Recovery> readers) {
+        local.world().loadCatalog(tableId, states -> {
+            catalogsBeingRead.remove(tableId);
+            awake = true;
+            for (Recovery reader : readers) {
+                if (reader.equals(running.get(reader.partition.id())) && !reader.isOvertaken()) {
+                    reader.onCatalog(
+                            states == null
+                                    ? null
+                                    : states.get(reader.partition.id().partition()));
+                }
+            }
+        });
+    }
+}

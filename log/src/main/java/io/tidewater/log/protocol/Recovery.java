@@ -1,0 +1,272 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.Position;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.LogSummary;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.log.replica.Snapshot;
+import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import java.lang.foreign.MemorySegment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new leader's way to the log that its epoch goes on from.
+ *
+ * <ol>
+ *   <li>HAND_OVER: a live predecessor is fenced first, so that it can finish its writes with the other replicas.
+ *   <li>FENCE: until a quorum of replicas that count has answered, or all that are not gone.
+ *   <li>FETCH: the highest log among the answers.
+ *   <li>CATALOG: if no such quorum answered, the catalog may know more than any of them.
+ *   <li>START: the start record is appended, and a {@link Leadership} takes over.
+ * </ol>
+ */
+final class Recovery {
+    private static final long ASK_AGAIN_MILLIS = 40;
+    private static final long FETCH_AGAIN_MILLIS = 1_000;
+
+    private enum Step {
+        HAND_OVER,
+        FENCE,
+        FETCH,
+        CATALOG,
+        START
+    }
+
+    private record Answer(String nodeId, long runId, Item.Fenced fenced, long heardMillis) {}
+
+    final Partition partition;
+    final Assignment assignment;
+
+    private final Recoveries recoveries;
+    private final Local local;
+    private final Replica replica;
+    private final @Nullable String predecessor;
+    private final Map<String, Answer> answers = new TreeMap<>();
+
+    private Step step = Step.HAND_OVER;
+    private long stepSinceMillis;
+    private long askAtMillis = Long.MIN_VALUE;
+    private String source;
+    private LogMark target = LogMark.START;
+    private long ticket;
+    private boolean takingFetched;
+    private boolean catalogWanted;
+    private boolean catalogRequired;
+    private long notBeforeMillis = Long.MIN_VALUE;
+
+    Recovery(Recoveries recoveries, Local local, Partition partition, @Nullable String predecessor) {
+        this.recoveries = recoveries;
+        this.local = local;
+        this.partition = partition;
+        this.assignment = partition.assignment();
+        this.replica = partition.replica;
+        this.predecessor = predecessor;
+        this.source = local.nodeId();
+        this.stepSinceMillis = local.now();
+    }
+
+    boolean isOvertaken() {
+        return partition.fence() > assignment.epoch() || partition.assignment().epoch() > assignment.epoch();
+    }
+
+    /** When all leases of earlier leaders will have run out. */
+    long notBeforeMillis() {
+        return notBeforeMillis;
+    }
+
+    /** Goes as far as it can. True once the start record is in the log. */
+    boolean advance(long now) {
+        if (step == Step.HAND_OVER) {
+            handOver(now);
+        }
+        if (step == Step.FENCE) {
+            fence(now);
+        }
+        if (step == Step.FETCH) {
+            fetch(now);
+        }
+        if (step == Step.CATALOG && !catalogRequired && local.world().storeKnownDown()) {
+            enter(Step.START, now);
+        }
+        if (step == Step.CATALOG && now >= askAtMillis) {
+            askAtMillis = Long.MAX_VALUE;
+            recoveries.readCatalog(this);
+        }
+        return step == Step.START
+                && replica.append(
+                        LogRecord.Kind.START,
+                        Position.of(assignment.epoch(), 0),
+                        LogRecord.Origin.NOBODY,
+                        Wal.NO_BYTES);
+    }
+
+    void onItem(String from, long runId, Item.Body body) {
+        switch (body) {
+            case Item.Fenced fenced -> {
+                if (step == Step.HAND_OVER || step == Step.FENCE) {
+                    answers.put(from, new Answer(from, runId, fenced, local.now()));
+                }
+            }
+            case Item.Fetched(long answered, boolean hasTarget) -> {
+                takingFetched = step == Step.FETCH && answered == ticket;
+                if (takingFetched) {
+                    ticket = 0;
+                    askAtMillis = Long.MIN_VALUE;
+                }
+                if (takingFetched && !hasTarget) {
+                    startOver(local.now());
+                }
+            }
+            case Item.Install(MemorySegment snapshot) -> {
+                if (takingFetched) {
+                    took(install(Snapshot.decode(snapshot)));
+                }
+            }
+            case Item.Append(LogRecord record) -> {
+                if (takingFetched) {
+                    took(replica.fits(record) && replica.accept(record));
+                }
+            }
+            default -> throw new IllegalStateException("A recovery cannot be told " + body);
+        }
+    }
+
+    /** Hears the catalog's state as of some time after the fence, or null if the store gave no answer. */
+    void onCatalog(@Nullable PartitionState durable) {
+        if (step != Step.CATALOG) {
+            return;
+        }
+        long now = local.now();
+        boolean done = durable == null ? !catalogRequired : reach(durable);
+        if (done) {
+            enter(Step.START, now);
+        } else {
+            askAtMillis = now + Timing.PING_MILLIS;
+        }
+    }
+
+    private void handOver(long now) {
+        if (!partition.readyToYield(assignment.epoch())) {
+            return;
+        }
+        if (predecessor == null
+                || answers.containsKey(predecessor)
+                || !recoveries.seemsAlive(predecessor)
+                || now - stepSinceMillis > Timing.HANDOVER_MILLIS + ASK_AGAIN_MILLIS) {
+            partition.raiseFence(assignment.epoch(), local.runId(), now);
+            enter(Step.FENCE, now);
+        } else if (now >= askAtMillis) {
+            askAtMillis = now + Timing.TICK_MILLIS / 2;
+            ask(predecessor, new Item.Fence());
+        }
+    }
+
+    private void fence(long now) {
+        answers.computeIfAbsent(local.nodeId(), id -> new Answer(id, local.runId(), partition.answerFence(now), now));
+        List<String> active = assignment.activeReplicas();
+        List<Answer> voters = answers.values().stream()
+                .filter(answer -> active.contains(answer.nodeId()))
+                .toList();
+        List<String> missing = active.stream()
+                .filter(nodeId -> !answers.containsKey(nodeId) && recoveries.stateOf(nodeId) != Member.State.GONE)
+                .toList();
+        boolean quorum =
+                voters.stream().filter(voter -> voter.fenced().counts()).count() > active.size() / 2;
+        boolean worthWaiting = now - stepSinceMillis < Timing.STRAGGLER_MILLIS
+                && missing.stream().anyMatch(recoveries::seemsAlive);
+        if (missing.isEmpty() || (quorum && !worthWaiting)) {
+            long logs = voters.stream()
+                    .filter(voter -> voter.fenced().log().hasLog())
+                    .count();
+            catalogWanted = !quorum;
+            catalogRequired = !quorum && logs < 2;
+            choose(voters, now);
+        } else if (now >= askAtMillis) {
+            // A blocked recovery asks less and less often.
+            askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, ASK_AGAIN_MILLIS, Timing.SILENCE_MILLIS / 4);
+            missing.forEach(nodeId -> ask(nodeId, new Item.Fence()));
+        }
+    }
+
+    private void choose(List<Answer> voters, long now) {
+        for (Answer voter : voters) {
+            // A leader that has answered the fence has stopped, so its lease need not run out.
+            long holder = voter.fenced().leaseHolder();
+            if (answers.values().stream().noneMatch(answer -> answer.runId() == holder)) {
+                notBeforeMillis = Math.max(
+                        notBeforeMillis, voter.heardMillis() + voter.fenced().leaseMillis());
+            }
+        }
+        Answer highest = answers.values().stream()
+                .max(Comparator.comparing(answer -> answer.fenced().log(), LogSummary.ORDER))
+                .orElseThrow();
+        source = highest.nodeId();
+        target = highest.fenced().log().last();
+        enter(Step.FETCH, now);
+        if (!highest.fenced().log().hasLog()) {
+            enter(Step.CATALOG, now);
+        }
+    }
+
+    private void fetch(long now) {
+        if (replica.isWhole() && replica.last().equals(target)) {
+            enter(catalogWanted ? Step.CATALOG : Step.START, now);
+        } else if (source.equals(local.nodeId()) || !recoveries.answersPings(source)) {
+            startOver(now);
+        } else if (now >= askAtMillis) {
+            askAtMillis = now + FETCH_AGAIN_MILLIS;
+            ticket = recoveries.nextTicket();
+            ask(source, new Item.Fetch(ticket, replica.summary(), target));
+        }
+    }
+
+    /** Makes the log reach at least as far as the catalog. False if the disk is full. */
+    private boolean reach(PartitionState durable) {
+        LogMark end = durable.to();
+        if (replica.isWhole() && (replica.contains(end) || end.recordNumber() < replica.baseNumber())) {
+            replica.learnDurable(end);
+            return true;
+        }
+        return install(Snapshot.ofCatalog(partition.table.id, durable));
+    }
+
+    private boolean install(Snapshot snapshot) {
+        partition.counts = false;
+        return replica.install(snapshot);
+    }
+
+    private void took(boolean success) {
+        if (!success) {
+            takingFetched = false;
+            askAtMillis = local.now() + Timing.PING_MILLIS;
+        }
+    }
+
+    private void startOver(long now) {
+        answers.clear();
+        if (!replica.isWhole()) {
+            replica.discard();
+        }
+        enter(Step.FENCE, now);
+    }
+
+    private void enter(Step next, long now) {
+        step = next;
+        stepSinceMillis = now;
+        askAtMillis = Long.MIN_VALUE;
+        takingFetched = false;
+        ticket = 0;
+    }
+
+    private void ask(String nodeId, Item.Body body) {
+        recoveries.ask(nodeId, new Item(partition.id(), assignment.epoch(), body));
+    }
+}

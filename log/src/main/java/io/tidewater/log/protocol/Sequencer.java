@@ -1,0 +1,233 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.protocol.Leadership.Writer;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.LogRecord.Origin;
+import io.tidewater.log.replica.Producer;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.node.Metrics;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers writes, status calls and waits on a serving leader. Each is judged at once against the end of the log, and the
+ * verdict is held back until the records that it rests on are committed. A verdict that a later leader could overturn,
+ * such as "not there", also needs the lease.
+ */
+final class Sequencer {
+    /** Leaves a billion status calls of room above any generation that a client names. */
+    private static final int MAX_CLAIMED_GENERATION = 1 << 30;
+
+    private final Local local;
+    private final Admission admission;
+    private final LongAdder rowsWritten;
+    private final LongAdder duplicates;
+
+    Sequencer(Local local, Admission admission, Metrics metrics) {
+        this.local = local;
+        this.admission = admission;
+        this.rowsWritten = metrics.counter("log_rows_total", "Rows that this node has sequenced as leader");
+        this.duplicates = metrics.counter("log_duplicates_total", "Retries that found their batch already written");
+    }
+
+    void append(Leadership leadership, WriteRequest request, int checksum, Call<WriteAck> call) {
+        Writer writer = leadership.writer(request.producer());
+        Producer producer = writer.producer;
+        if (!request.hasProducer()) {
+            sequence(leadership, writer, request, Origin.NOBODY, call);
+        } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
+            call.refuse(invalid(request.sequence(), request.generation()));
+        } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
+            Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
+            sequence(leadership, writer, request, origin, call);
+        } else if (producer.remembers(request.sequence())
+                && producer.matches(request.sequence(), request.batch().rowCount(), checksum)) {
+            duplicates.increment();
+            acknowledge(leadership, request, producer.positionCovering(request.sequence()), true, call);
+        } else {
+            Problem conflict = conflict(request, producer).withOutcome(Outcome.NOT_WRITTEN);
+            if (conflict.code() == ErrorCode.SEQUENCE_GAP && !hasLease(leadership)) {
+                call.refuse(admission.noQuorum());
+            } else {
+                hold(leadership, writer.lastRecord, call, null, conflict, false);
+            }
+        }
+        leadership.forgetIfIdle(request.producer(), writer);
+    }
+
+    void status(Leadership leadership, StatusRequest request, Call<WriteStatus> call) {
+        Writer writer = leadership.writer(request.producer());
+        Producer producer = writer.producer;
+        int fenced = request.generation() == null ? producer.generation() : request.generation();
+        if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
+            call.refuse(invalid(request.sequence(), fenced));
+        } else if (request.sequence() < producer.nextSequence()) {
+            Token token = token(leadership, producer.positionCovering(request.sequence()));
+            WriteStatus written =
+                    new WriteStatus(true, Level.REPLICATED, token, producer.nextSequence(), producer.generation());
+            hold(leadership, writer.lastRecord, call, written, null, false);
+        } else {
+            Problem problem = fenced < producer.generation()
+                    ? (hasLease(leadership) ? null : admission.noQuorum())
+                    : fence(leadership, writer, request.producer(), fenced + 1);
+            if (problem != null) {
+                call.refuse(problem);
+            } else {
+                WriteStatus free = new WriteStatus(false, null, null, producer.nextSequence(), producer.generation());
+                hold(leadership, writer.lastRecord, call, free, null, false);
+            }
+        }
+        leadership.forgetIfIdle(request.producer(), writer);
+    }
+
+    void await(Leadership leadership, long position, Level level, Call<Void> call) {
+        Replica replica = leadership.partition.replica;
+        int partition = replica.id().partition();
+        if (Position.epoch(position) < leadership.epoch()) {
+            if (position == Position.NONE || replica.survived(position)) {
+                call.answer().complete(null);
+            } else {
+                call.refuse(Problem.of(
+                        ErrorCode.POSITION_LOST,
+                        "Position %s of partition %d was accepted, but lost before it was replicated"
+                                .formatted(Position.describe(position), partition)));
+            }
+        } else if (position > replica.last().position()) {
+            call.refuse(
+                    hasLease(leadership) && Position.epoch(position) == leadership.epoch()
+                            ? Problem.of(
+                                    ErrorCode.INVALID_TOKEN,
+                                    "Partition %d has never issued position %s"
+                                            .formatted(partition, Position.describe(position)))
+                            : LogNode.notLeader(local.nodeId(), partition));
+        } else if (level == Level.ACCEPTED && hasLease(leadership)) {
+            call.answer().complete(null);
+        } else {
+            hold(leadership, replica.numberHolding(position), call, null, null, false);
+        }
+    }
+
+    private void sequence(
+            Leadership leadership, Writer writer, WriteRequest request, Origin origin, Call<WriteAck> call) {
+        Replica replica = leadership.partition.replica;
+        int rows = request.batch().rowCount();
+        long position = replica.last().position() + rows;
+        Problem refusal = Position.epoch(position) == leadership.epoch()
+                ? admission.admit(leadership, writer.usage, request.batch().sizeBytes(), request.level())
+                : LogNode.notLeader(local.nodeId(), request.partition());
+        if (refusal != null) {
+            call.refuse(refusal);
+        } else if (leadership.append(
+                LogRecord.Kind.ROWS, position, origin, request.batch().bytes())) {
+            writer.lastRecord = replica.lastNumber();
+            if (request.hasProducer()) {
+                writer.producer.wrote(origin, position, rows);
+            }
+            rowsWritten.add(rows);
+            acknowledge(leadership, request, position, false, call);
+        } else {
+            call.refuse(admission.diskFull());
+        }
+    }
+
+    private void acknowledge(
+            Leadership leadership, WriteRequest request, long position, boolean duplicate, Call<WriteAck> call) {
+        Replica replica = leadership.partition.replica;
+        long record = duplicate ? replica.numberHolding(position) : replica.lastNumber();
+        WriteAck ack = new WriteAck(
+                Level.REPLICATED,
+                request.tableId(),
+                request.partition(),
+                position,
+                request.batch().rowCount(),
+                duplicate);
+        // Without the lease another node may lead already, and "accepted" would promise a row that is as good as lost.
+        if (request.level() == Level.ACCEPTED && record > replica.committedNumber() && hasLease(leadership)) {
+            call.answer().complete(ack.withLevel(Level.ACCEPTED));
+        }
+        // One that has had its answer still waits, since the oldest waiter shows how far replication lags.
+        hold(leadership, record, call, ack, null, true);
+    }
+
+    private @Nullable Problem fence(Leadership leadership, Writer writer, String name, int generation) {
+        Replica replica = leadership.partition.replica;
+        if (!leadership.hasQuorum(local.now())) {
+            return admission.noQuorum();
+        }
+        Origin origin = new Origin(name, writer.producer.nextSequence(), generation, 0);
+        if (!leadership.append(LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {
+            return admission.diskFull();
+        }
+        writer.producer.fenced(origin);
+        writer.lastRecord = replica.lastNumber();
+        return null;
+    }
+
+    /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
+    private static Problem conflict(WriteRequest request, Producer producer) {
+        String write = "Sequence %d of producer '%s' ".formatted(request.sequence(), request.producer());
+        long next = producer.nextSequence();
+        if (request.generation() < producer.generation()) {
+            String why = "has generation %d, but a status call has raised that to %d"
+                    .formatted(request.generation(), producer.generation());
+            return Problem.of(ErrorCode.FENCED, write + why)
+                    .withGeneration(producer.generation())
+                    .withNextSequence(next);
+        }
+        if (request.sequence() > next) {
+            return Problem.of(ErrorCode.SEQUENCE_GAP, write + "leaves a gap: the next is " + next)
+                    .withNextSequence(next);
+        }
+        if (producer.remembers(request.sequence())) {
+            return Problem.of(ErrorCode.SEQUENCE_REUSED, write + "was written with other rows; the next is " + next)
+                    .withNextSequence(next);
+        }
+        long covering = producer.positionCovering(request.sequence());
+        return Problem.of(ErrorCode.ALREADY_WRITTEN, write + "was written too long ago to compare; the next is " + next)
+                .withNextSequence(next)
+                .withToken(Token.of(request.tableId(), request.partition(), covering));
+    }
+
+    private <T> void hold(
+            Leadership leadership,
+            long record,
+            Call<T> call,
+            @Nullable T value,
+            @Nullable Problem refusal,
+            boolean uncertain) {
+        leadership.await(
+                new Waiter<>(record, local.now(), call.deadlineMillis(), call.answer(), value, refusal, uncertain));
+    }
+
+    private boolean hasLease(Leadership leadership) {
+        return leadership.leaseUntilMillis() > local.now();
+    }
+
+    /** A generation may be higher than the log knows, since a restore from the store can lose the latest fences. */
+    private static boolean isPlausible(int generation, Producer producer) {
+        return generation >= 0 && generation <= Math.max(producer.generation(), MAX_CLAIMED_GENERATION);
+    }
+
+    private static Problem invalid(long sequence, int generation) {
+        return Problem.of(
+                        ErrorCode.INVALID_REQUEST,
+                        "Sequence %d must be at least 0, and generation %d from 0 to %d"
+                                .formatted(sequence, generation, MAX_CLAIMED_GENERATION))
+                .withOutcome(Outcome.NOT_WRITTEN);
+    }
+
+    private static Token token(Leadership leadership, long position) {
+        return Token.of(leadership.partition.table.id, leadership.partition.id().partition(), position);
+    }
+}

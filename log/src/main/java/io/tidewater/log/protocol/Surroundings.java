@@ -1,0 +1,36 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.log.PartitionState;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** All that a {@link LogNode} knows of, and does to, the world beyond its disk. No call blocks or calls back at once. */
+public interface Surroundings {
+    /** A monotonic clock. */
+    long nowMillis();
+
+    /** Encodes the message before it returns. It may be lost, late or repeated. */
+    void send(String nodeId, Envelope envelope);
+
+    /** Gives up the connections to a node, which may be stuck although the network has healed. */
+    void reconnect(String nodeId);
+
+    void suspect(String nodeId);
+
+    void activate(Map<PartitionId, Integer> epochs);
+
+    void requestEpochs(Map<PartitionId, Integer> epochs);
+
+    void reportCaughtUp(boolean caughtUp);
+
+    /** Reads a table's durable state. {@code done} runs on the log's thread, with null if the store gave no answer. */
+    void loadCatalog(long tableId, Consumer<@Nullable List<PartitionState>> done);
+
+    boolean storeKnownDown();
+
+    /** See {@link io.tidewater.spi.log.HotTier#onProgress}. */
+    void progressed(long tableId);
+}

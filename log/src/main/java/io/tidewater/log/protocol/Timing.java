@@ -1,0 +1,26 @@
+package io.tidewater.log.protocol;
+
+/** The protocol's times. Safety rests on the two lease times alone, which all nodes must agree on. */
+public final class Timing {
+    /** How often a driver calls {@link LogNode#tick}. */
+    public static final long TICK_MILLIS = 20;
+
+    static final long PING_MILLIS = 100;
+
+    /** How long a follower stands by a lease. After {@code kill -9}, writes stall about this long. */
+    static final long LEASE_GRANTED_MILLIS = 600;
+
+    /** How long a leader relies on one. The difference allows for clocks that run at different rates. */
+    static final long LEASE_USED_MILLIS = 570;
+
+    /** Longer than a garbage collection or a busy machine holds up a healthy node. */
+    static final long SILENCE_MILLIS = 1_000;
+
+    /** How long an outgoing leader may take to finish the writes that it has begun. */
+    static final long HANDOVER_MILLIS = 300;
+
+    /** How long a recovery that could go on waits for a live replica, which may hold accepted rows. */
+    static final long STRAGGLER_MILLIS = 2_000;
+
+    private Timing() {}
+}

@@ -1,0 +1,183 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.Replica;
+import io.tidewater.log.replica.Snapshot;
+import io.tidewater.spi.log.LogMark;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** The follower's end of the stream from one run of another node, for all the partitions that that node leads. */
+final class Upstream {
+    private static final long NOT_OPEN = -1;
+
+    /** The answers to one push, held back until the log is synced to {@code walEnd}. */
+    private record Unsynced(long walEnd, long from, long through, List<Item> answers) {}
+
+    private final Local local;
+    private final Partitions partitions;
+    private final String nodeId;
+    private final long runId;
+    private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+    private long session;
+    private long received;
+    private long grantedUntilMillis = Long.MIN_VALUE;
+    private boolean owesNotice;
+    private boolean fellBehind;
+
+    Upstream(Local local, Partitions partitions, String nodeId, long runId) {
+        this.local = local;
+        this.partitions = partitions;
+        this.nodeId = nodeId;
+        this.runId = runId;
+        newSession();
+    }
+
+    long runId() {
+        return runId;
+    }
+
+    long grantedUntilMillis() {
+        return grantedUntilMillis;
+    }
+
+    /** Whether a replica has stopped counting since the last call. */
+    boolean takeFellBehind() {
+        boolean result = fellBehind;
+        fellBehind = false;
+        return result;
+    }
+
+    /** From now on no lease covers a partition until it is probed again, which is when the leader meets any new fence. */
+    void endSession() {
+        owesNotice |= received != NOT_OPEN;
+        newSession();
+    }
+
+    void onPing(Message.Ping ping, float fill) {
+        if (ping.session() == 0 && received != NOT_OPEN) {
+            newSession();
+        }
+        grantedUntilMillis = local.now() + Timing.LEASE_GRANTED_MILLIS;
+        local.send(nodeId, new Message.Pong(runId, ping.sentMillis(), session, fill));
+    }
+
+    void onPush(Message.Push push) {
+        if (push.session() != session || push.from() < received) {
+            return;
+        }
+        if (push.from() != received && !(received == NOT_OPEN && push.opensSession())) {
+            owesNotice = true;
+            newSession();
+            return;
+        }
+        received = push.through();
+        List<Item> answers = new ArrayList<>();
+        for (Item item : push.items()) {
+            if (!take(item, answers)) {
+                // The disk is full. The leader finds out with its next ping, which paces the retries.
+                newSession();
+                return;
+            }
+        }
+        if (push.session() == session) {
+            unsynced.addLast(new Unsynced(local.wal().end(), push.from(), push.through(), answers));
+        }
+    }
+
+    /** Acknowledges, in one message, the pushes that are synced. */
+    void acknowledge(float fill) {
+        if (owesNotice) {
+            owesNotice = false;
+            local.send(nodeId, new Message.SessionEnded());
+        }
+        if (!hasSynced()) {
+            return;
+        }
+        long from = unsynced.getFirst().from();
+        long through = from;
+        List<Item> answers = new ArrayList<>();
+        while (hasSynced()) {
+            Unsynced push = unsynced.removeFirst();
+            through = push.through();
+            answers.addAll(push.answers());
+        }
+        local.send(nodeId, new Message.Ack(session, from, through, fill, answers));
+        for (Item answer : answers) {
+            Partition partition = partitions.find(answer.partition());
+            if (answer.body() instanceof Item.Synced(long number)
+                    && partition != null
+                    && partition.follows(this, answer.epoch())) {
+                partition.counts |= number >= partition.catchUpTarget;
+                partition.replica.commitHeard();
+            }
+        }
+    }
+
+    private boolean hasSynced() {
+        return !unsynced.isEmpty()
+                && unsynced.getFirst().walEnd() <= local.wal().synced();
+    }
+
+    private boolean take(Item item, List<Item> answers) {
+        if (item.body() instanceof Item.Probe(LogMark durable)) {
+            answers.add(new Item(item.partition(), item.epoch(), probe(item, durable)));
+            return true;
+        }
+        Partition partition = partitions.find(item.partition());
+        if (partition == null || !partition.follows(this, item.epoch())) {
+            return true;
+        }
+        Replica replica = partition.replica;
+        switch (item.body()) {
+            case Item.Append(LogRecord record) -> {
+                if (!replica.fits(record) || !replica.accept(record)) {
+                    return false;
+                }
+                answerSynced(item, record.number(), answers);
+            }
+            case Item.Resume(long shared, long target) -> {
+                partition.catchUpTarget = target;
+                answerSynced(item, shared, answers);
+            }
+            case Item.Install(MemorySegment snapshot) -> {
+                fellBehind = true;
+                partition.counts = false;
+                partition.catchUpTarget = Long.MAX_VALUE;
+                return replica.install(Snapshot.decode(snapshot));
+            }
+            case Item.Durable(LogMark mark) -> replica.learnDurable(mark);
+            default -> throw new IllegalStateException("A push cannot carry " + item);
+        }
+        return true;
+    }
+
+    private Item.Body probe(Item item, LogMark durable) {
+        Partition partition = partitions.findOrJoin(item);
+        if (partition == null || item.epoch() < partition.fence()) {
+            return new Item.Refused(partition == null ? 0 : partition.fence());
+        }
+        partition.raiseFence(item.epoch(), runId, local.now());
+        partition.follow(this);
+        partition.replica.learnDurable(durable);
+        return new Item.Holds(partition.replica.summary());
+    }
+
+    private static void answerSynced(Item item, long number, List<Item> answers) {
+        if (!answers.isEmpty()
+                && answers.getLast().body() instanceof Item.Synced
+                && answers.getLast().partition().equals(item.partition())) {
+            answers.removeLast();
+        }
+        answers.add(new Item(item.partition(), item.epoch(), new Item.Synced(number)));
+    }
+
+    private void newSession() {
+        session = local.random().nextLong(1, Long.MAX_VALUE);
+        received = NOT_OPEN;
+        unsynced.clear();
+    }
+}

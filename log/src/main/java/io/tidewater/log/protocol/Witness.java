@@ -1,0 +1,70 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.Replica;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A replica's side of a recovery: answers one {@link Message.Ask}. What it leaves unanswered is asked again. */
+final class Witness {
+    /** About the most that one answer carries. */
+    private static final long MAX_BYTES = 4 << 20;
+
+    private final Local local;
+    private final Partitions partitions;
+    private final long askerRunId;
+    private final List<Item> answers = new ArrayList<>();
+    private long bytes;
+
+    private Witness(Local local, Partitions partitions, long askerRunId) {
+        this.local = local;
+        this.partitions = partitions;
+        this.askerRunId = askerRunId;
+    }
+
+    static void answer(Local local, Partitions partitions, String asker, long askerRunId, List<Item> items) {
+        Witness witness = new Witness(local, partitions, askerRunId);
+        items.forEach(witness::answer);
+        if (!witness.answers.isEmpty()) {
+            local.send(asker, new Message.Tell(witness.answers));
+        }
+    }
+
+    private void answer(Item item) {
+        Partition partition = partitions.findOrJoin(item);
+        if (partition == null || item.epoch() < partition.fence() || !partition.readyToYield(item.epoch())) {
+            return;
+        }
+        partition.raiseFence(item.epoch(), askerRunId, local.now());
+        if (item.body() instanceof Item.Fetch fetch) {
+            fetch(item, fetch, partition.replica);
+        } else {
+            add(item, partition.answerFence(local.now()));
+        }
+    }
+
+    private void fetch(Item item, Item.Fetch fetch, Replica replica) {
+        boolean hasTarget = replica.isWhole() && replica.last().equals(fetch.target());
+        add(item, new Item.Fetched(fetch.ticket(), hasTarget));
+        if (!hasTarget || bytes >= MAX_BYTES) {
+            return;
+        }
+        long sent = replica.sharedWith(fetch.log());
+        if (sent < 0) {
+            MemorySegment snapshot = replica.snapshot().encode();
+            add(item, new Item.Install(snapshot));
+            bytes += snapshot.byteSize();
+            sent = replica.durableNumber();
+        }
+        while (sent < replica.lastNumber() && bytes < MAX_BYTES) {
+            LogRecord record = replica.read(++sent);
+            add(item, new Item.Append(record));
+            bytes += record.sizeBytes();
+        }
+    }
+
+    private void add(Item asked, Item.Body body) {
+        answers.add(new Item(asked.partition(), asked.epoch(), body));
+    }
+}

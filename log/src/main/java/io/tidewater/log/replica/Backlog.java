@@ -1,0 +1,32 @@
+package io.tidewater.log.replica;
+
+/** Totals over all of a node's replicas, as leader or follower. Owned by the log's thread. */
+public final class Backlog {
+    /** Of records that are not durable yet. */
+    long bytes;
+
+    /** Of the snapshots that the log must keep. */
+    long snapshotBytes;
+
+    long records;
+    long addedBytes;
+    long drainedBytes;
+
+    public long bytes() {
+        return bytes;
+    }
+
+    public long records() {
+        return records;
+    }
+
+    /** All that has entered the backlog in this run. */
+    public long addedBytes() {
+        return addedBytes;
+    }
+
+    /** All that has become durable in this run. */
+    public long drainedBytes() {
+        return drainedBytes;
+    }
+}

@@ -1,0 +1,111 @@
+package io.tidewater.log.replica;
+
+import static io.tidewater.core.batch.ColumnBatch.INT;
+import static io.tidewater.core.batch.ColumnBatch.LONG;
+import static io.tidewater.core.batch.ColumnBatch.SHORT;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.spi.log.LogMark;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A view of one record, which has the same bytes on every replica and on the wire. Numbers are little-endian.
+ *
+ * <pre>
+ *  0 u8 kind | u8 0 | u16 bytes of the producer's name | i32 partition
+ *  8 i64 table ID
+ * 16 i64 record number
+ * 24 i64 position after this record
+ * 32 i64 position before it
+ * 40 i64 the highest record number that was committed when this one was written
+ * 48 i64 sequence
+ * 56 i32 generation | i32 checksum of the batch
+ * 64 the producer's name, padded to a multiple of 8, and then the batch
+ * </pre>
+ */
+public record LogRecord(MemorySegment bytes) {
+    private static final int FIXED_BYTES = 64;
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The stored code is the ordinal. */
+    public enum Kind {
+        /** Opens an epoch, and closes the one before at the position before it. */
+        START,
+        ROWS,
+        /** Raises a producer's generation. Its sequence is the producer's next. */
+        FENCE
+    }
+
+    /** Who wrote a record. The producer is empty for a start record, and for rows that came without one. */
+    public record Origin(String producer, long sequence, int generation, int checksum) {
+        public static final Origin NOBODY = new Origin("", 0, 0, 0);
+    }
+
+    /** All of a record but its batch. */
+    static LogRecord head(Kind kind, PartitionId id, LogMark previous, long position, long committed, Origin origin) {
+        byte[] producer = origin.producer().getBytes(UTF_8);
+        MemorySegment head = MemorySegment.ofArray(new byte[headBytes(producer.length)]);
+        head.set(JAVA_BYTE, 0, (byte) kind.ordinal());
+        head.set(SHORT, 2, (short) producer.length);
+        head.set(INT, 4, id.partition());
+        head.set(LONG, 8, id.tableId());
+        head.set(LONG, 16, previous.recordNumber() + 1);
+        head.set(LONG, 24, position);
+        head.set(LONG, 32, previous.position());
+        head.set(LONG, 40, committed);
+        head.set(LONG, 48, origin.sequence());
+        head.set(INT, 56, origin.generation());
+        head.set(INT, 60, origin.checksum());
+        MemorySegment.copy(producer, 0, head, JAVA_BYTE, FIXED_BYTES, producer.length);
+        return new LogRecord(head);
+    }
+
+    public Kind kind() {
+        return KINDS[bytes.get(JAVA_BYTE, 0)];
+    }
+
+    public PartitionId partition() {
+        return new PartitionId(bytes.get(LONG, 8), bytes.get(INT, 4));
+    }
+
+    public long number() {
+        return bytes.get(LONG, 16);
+    }
+
+    public long position() {
+        return bytes.get(LONG, 24);
+    }
+
+    public LogMark previous() {
+        return new LogMark(number() - 1, bytes.get(LONG, 32));
+    }
+
+    public long committed() {
+        return bytes.get(LONG, 40);
+    }
+
+    public Origin origin() {
+        byte[] producer = new byte[producerBytes()];
+        MemorySegment.copy(bytes, JAVA_BYTE, FIXED_BYTES, producer, 0, producer.length);
+        return new Origin(new String(producer, UTF_8), bytes.get(LONG, 48), bytes.get(INT, 56), bytes.get(INT, 60));
+    }
+
+    public ColumnBatch batch() {
+        return new ColumnBatch(bytes.asSlice(headBytes(producerBytes())));
+    }
+
+    public int sizeBytes() {
+        return (int) bytes.byteSize();
+    }
+
+    private int producerBytes() {
+        return Short.toUnsignedInt(bytes.get(SHORT, 2));
+    }
+
+    private static int headBytes(int producerBytes) {
+        return FIXED_BYTES + ((producerBytes + 7) & ~7);
+    }
+}

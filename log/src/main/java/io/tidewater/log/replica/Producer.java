@@ -1,0 +1,80 @@
+package io.tidewater.log.replica;
+
+import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
+
+import io.tidewater.spi.log.ProducerState;
+import java.util.Arrays;
+
+/** The changing form of a {@link ProducerState}. */
+public final class Producer {
+    private int generation;
+    private long nextSequence;
+
+    /** Position, rows and checksum of each batch. Once it is full it is a ring that starts at {@link #oldest}. */
+    private long[] batches = {};
+
+    private int oldest;
+    private int count;
+
+    public Producer() {}
+
+    public Producer(ProducerState state) {
+        generation = state.generation();
+        nextSequence = state.nextSequence();
+        count = Math.min(state.batches().length / 3, REMEMBERED_BATCHES);
+        batches = Arrays.copyOfRange(state.batches(), state.batches().length - 3 * count, state.batches().length);
+    }
+
+    public int generation() {
+        return generation;
+    }
+
+    public long nextSequence() {
+        return nextSequence;
+    }
+
+    public boolean remembers(long sequence) {
+        return sequence < nextSequence && sequence >= nextSequence - count;
+    }
+
+    /** For a sequence that was written: its last position, or that of a later batch if it is too old to remember. */
+    public long positionCovering(long sequence) {
+        return batches[slot(Math.max(sequence, nextSequence - count))];
+    }
+
+    /** Whether a remembered batch has this content. */
+    public boolean matches(long sequence, int rows, int checksum) {
+        int slot = slot(sequence);
+        return batches[slot + 1] == rows && (int) batches[slot + 2] == checksum;
+    }
+
+    public void wrote(LogRecord.Origin origin, long position, long rows) {
+        if (count == REMEMBERED_BATCHES) {
+            oldest = (oldest + 1) % REMEMBERED_BATCHES;
+        } else if (3 * count++ == batches.length) {
+            batches = Arrays.copyOf(batches, 3 * Math.min(2 * count - 1, REMEMBERED_BATCHES));
+        }
+        generation = origin.generation();
+        nextSequence = origin.sequence() + 1;
+        int slot = slot(origin.sequence());
+        batches[slot] = position;
+        batches[slot + 1] = rows;
+        batches[slot + 2] = origin.checksum();
+    }
+
+    public void fenced(LogRecord.Origin origin) {
+        generation = origin.generation();
+        nextSequence = origin.sequence();
+    }
+
+    ProducerState toState(String name) {
+        long[] ordered = new long[3 * count];
+        System.arraycopy(batches, 3 * oldest, ordered, 0, 3 * (count - oldest));
+        System.arraycopy(batches, 0, ordered, 3 * (count - oldest), 3 * oldest);
+        return new ProducerState(name, generation, nextSequence, ordered);
+    }
+
+    private int slot(long sequence) {
+        return 3 * ((oldest + count - (int) (nextSequence - sequence)) % REMEMBERED_BATCHES);
+    }
+}

@@ -1,0 +1,384 @@
+package io.tidewater.log.replica;
+
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
+import io.tidewater.log.wal.EntryType;
+import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One partition's log on this node. In record numbers:
+ *
+ * <pre>
+ * base ....... durable ....... committed ....... last
+ *   a recent window    to be sealed     may yet be replaced
+ * </pre>
+ *
+ * The ledger is at {@code committed}, so replacing records never has to undo it. Only while a snapshot from another node
+ * is being filled in is the ledger further on, and such a log is {@linkplain #isWhole not whole}.
+ *
+ * <p>The log's thread alone changes a replica, under its lock, which {@link HotReader} takes to read. Methods that append
+ * return false if the disk is full, and then have changed nothing.
+ */
+public final class Replica {
+    private final PartitionId id;
+    private final Wal wal;
+    private final Backlog backlog;
+
+    RecordIndex index = new RecordIndex(LogMark.START);
+    long durable;
+    long committed;
+
+    private Ledger ledger;
+    private boolean hasLog;
+    private long heardCommitted;
+    private long backlogBytes;
+    private long backlogRecords;
+    private long uncommittedBytes;
+
+    /** A restart starts from the snapshot in this segment, and needs the records after {@link #snapshotDurable}. */
+    private int snapshotSegment;
+
+    private long snapshotDurable;
+    private long snapshotBytes;
+
+    private volatile boolean led;
+    private volatile long committedPosition;
+    private volatile long sealableBytes;
+
+    public Replica(PartitionId id, Wal wal, Backlog backlog) {
+        this.id = id;
+        this.wal = wal;
+        this.backlog = backlog;
+        this.ledger = new Ledger(PartitionState.empty(id.partition()));
+    }
+
+    public PartitionId id() {
+        return id;
+    }
+
+    public boolean isWhole() {
+        return hasLog && lastNumber() >= ledger.to().recordNumber();
+    }
+
+    public long baseNumber() {
+        return index.base().recordNumber();
+    }
+
+    public long durableNumber() {
+        return durable;
+    }
+
+    public long committedNumber() {
+        return committed;
+    }
+
+    public long lastNumber() {
+        return index.lastNumber();
+    }
+
+    public LogMark last() {
+        return index.mark(lastNumber());
+    }
+
+    public LogMark mark(long number) {
+        return index.mark(number);
+    }
+
+    public boolean contains(LogMark mark) {
+        return hasLog && index.contains(mark);
+    }
+
+    /** The record that holds a position which lies in this log, or the base if that record has been trimmed. */
+    public long numberHolding(long position) {
+        return position <= index.base().position() ? baseNumber() : index.lastThroughPosition(position - 1) + 1;
+    }
+
+    /** The last record that is fsynced here. */
+    public long syncedNumber() {
+        return index.lastBeforeLocation(wal.synced());
+    }
+
+    public long uncommittedBytes() {
+        return uncommittedBytes;
+    }
+
+    /** Any thread may call. */
+    public long committedPosition() {
+        return committedPosition;
+    }
+
+    /** Whether a position of an epoch that a committed start record has closed is in the log. */
+    public boolean survived(long position) {
+        return ledger.survived(position);
+    }
+
+    /** A producer's committed state. */
+    public Producer copyOfProducer(String name) {
+        return ledger.copyOfProducer(name);
+    }
+
+    /** Tells readers whether this node answers for the partition. */
+    public void setLed(boolean value) {
+        led = value;
+    }
+
+    public LogSummary summary() {
+        if (!hasLog) {
+            return LogSummary.NO_LOG;
+        }
+        List<LogMark> ends = new ArrayList<>(2);
+        for (long number = lastNumber(); number >= committed; ) {
+            LogMark end = index.mark(number);
+            ends.add(end);
+            long epochStart = Position.of(Position.epoch(end.position()), 0);
+            number = epochStart <= index.base().position() ? -1 : index.lastThroughPosition(epochStart - 1);
+        }
+        return new LogSummary(committed, ends);
+    }
+
+    /** The last record that the other log shares with this one, or -1 if it has to start again from a snapshot. */
+    public long sharedWith(LogSummary other) {
+        for (LogMark end : other.epochEnds()) {
+            int epoch = Position.epoch(end.position());
+            long ownEnd = index.lastThroughPosition(Position.of(epoch, 0xFFFF_FFFFL));
+            if (Position.epoch(index.position(ownEnd)) == epoch) {
+                long shared = Math.min(ownEnd, end.recordNumber());
+                // Logs part below a commit only after more disks were lost than a quorum can bear.
+                return shared < baseNumber() || shared < other.committed() ? -1 : shared;
+            }
+        }
+        return -1;
+    }
+
+    /** A record's bytes, to send to another node before the log's thread does anything else. */
+    public LogRecord read(long number) {
+        return new LogRecord(wal.readVerified(index.location(number), index.sizeBytes(number)));
+    }
+
+    /** For another node, which then needs the records after {@link #durableNumber}. */
+    public Snapshot snapshot() {
+        return snapshot(0);
+    }
+
+    /** Writes the next record, as leader. */
+    public boolean append(LogRecord.Kind kind, long position, LogRecord.Origin origin, MemorySegment batch) {
+        LogRecord head = LogRecord.head(kind, id, last(), position, committed, origin);
+        if (!wal.makeRoom(head.sizeBytes() + batch.byteSize())) {
+            return false;
+        }
+        add(position, wal.append(EntryType.RECORD, head.bytes(), batch), head.sizeBytes() + (int) batch.byteSize());
+        return true;
+    }
+
+    /** Whether a record from another node follows one in this log, and would replace nothing that is committed. */
+    public boolean fits(LogRecord record) {
+        return contains(record.previous()) && (record.number() > committed || holds(record));
+    }
+
+    /** Takes a record that {@link #fits}. If another has its number, that one and all after it go. */
+    public boolean accept(LogRecord record) {
+        if (holds(record)) {
+            return true;
+        }
+        if (!wal.makeRoom(record.sizeBytes())) {
+            return false;
+        }
+        if (record.number() <= lastNumber()) {
+            truncateAfter(record.number() - 1);
+        }
+        add(record.position(), wal.append(EntryType.RECORD, record.bytes(), Wal.NO_BYTES), record.sizeBytes());
+        heardCommitted = Math.max(heardCommitted, record.committed());
+        return true;
+    }
+
+    /** Replaces the whole log with a snapshot. */
+    public boolean install(Snapshot snapshot) {
+        if (!write(snapshot)) {
+            return false;
+        }
+        reset(new RecordIndex(snapshot.durable()), snapshot.durable().recordNumber(), new Ledger(snapshot.state()));
+        return true;
+    }
+
+    /** Forgets the log. A restart may find it again, as it would on an old disk. */
+    public void discard() {
+        reset(new RecordIndex(LogMark.START), 0, new Ledger(PartitionState.empty(id.partition())));
+        noteSnapshot(0, 0, 0);
+        hasLog = false;
+        led = false;
+    }
+
+    /** Commits as far as the accepted records say that their leader had. */
+    public void commitHeard() {
+        commit(heardCommitted);
+    }
+
+    public void commit(long through) {
+        if (through <= committed) {
+            return;
+        }
+        for (long number = committed + 1; number <= through; number++) {
+            MemorySegment bytes = wal.read(index.location(number), index.sizeBytes(number));
+            if (number > ledger.to().recordNumber()) {
+                ledger.apply(new LogRecord(bytes));
+            }
+            uncommittedBytes -= bytes.byteSize();
+        }
+        synchronized (this) {
+            committed = through;
+        }
+        publish();
+    }
+
+    /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
+    public void learnDurable(LogMark mark) {
+        LogMark last = last();
+        boolean behindInSameEpoch = last.recordNumber() < mark.recordNumber()
+                && Position.epoch(last.position()) == Position.epoch(mark.position());
+        long through = behindInSameEpoch ? last.recordNumber() : mark.recordNumber();
+        if (through <= durable || !(behindInSameEpoch || contains(mark))) {
+            return;
+        }
+        commit(through);
+        long bytes = index.sizeBytes(durable, through);
+        count(-bytes, durable - through);
+        backlog.drainedBytes += bytes;
+        synchronized (this) {
+            durable = through;
+        }
+        publish();
+    }
+
+    boolean isLed() {
+        return led;
+    }
+
+    long sealableBytes() {
+        return sealableBytes;
+    }
+
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
+    /** Whether a record that is not durable lies in or before the segment. */
+    boolean holdsUp(int segment) {
+        return liesThrough(durable + 1, segment);
+    }
+
+    /** Whether a restart would need something in or before the segment. */
+    boolean restartsFrom(int segment) {
+        return hasLog && (snapshotSegment <= segment || liesThrough(snapshotDurable + 1, segment));
+    }
+
+    boolean checkpoint() {
+        return write(snapshot(Snapshot.KEEPS_RECORDS));
+    }
+
+    /** Copies the records that are not durable to the end of the shared log, and lets go of the others. */
+    boolean relocate() {
+        RecordIndex moved = new RecordIndex(index.mark(durable));
+        for (long number = durable + 1; number <= lastNumber(); number++) {
+            LogRecord record = read(number);
+            if (!wal.makeRoom(record.sizeBytes())) {
+                return false;
+            }
+            long location = wal.append(EntryType.MOVED_RECORD, record.bytes(), Wal.NO_BYTES);
+            moved.add(record.position(), location, record.sizeBytes());
+        }
+        if (!write(snapshot((int) (lastNumber() - durable)))) {
+            return false;
+        }
+        wal.flush();
+        synchronized (this) {
+            index = moved;
+        }
+        return true;
+    }
+
+    synchronized void trimThrough(int segment) {
+        if (liesThrough(baseNumber() + 1, segment)) {
+            index.trimThrough(index.lastBeforeLocation((segment + 1L) << 32));
+        }
+    }
+
+    /** Starts from a ledger that may be ahead of the records, or behind them. */
+    void reset(RecordIndex records, long durableNumber, Ledger state) {
+        synchronized (this) {
+            index = records;
+            durable = durableNumber;
+            committed = Math.min(records.lastNumber(), state.to().recordNumber());
+        }
+        ledger = state;
+        hasLog = true;
+        heardCommitted = 0;
+        uncommittedBytes = records.sizeBytes(committed, lastNumber());
+        count(records.sizeBytes(durable, lastNumber()) - backlogBytes, lastNumber() - durable - backlogRecords);
+        publish();
+    }
+
+    void noteSnapshot(long location, long durableNumber, long sizeBytes) {
+        snapshotSegment = Wal.segmentOf(location);
+        snapshotDurable = durableNumber;
+        backlog.snapshotBytes += sizeBytes - snapshotBytes;
+        snapshotBytes = sizeBytes;
+    }
+
+    private boolean holds(LogRecord record) {
+        return index.contains(new LogMark(record.number(), record.position()));
+    }
+
+    private boolean liesThrough(long number, int segment) {
+        return number <= lastNumber() && Wal.segmentOf(index.location(number)) <= segment;
+    }
+
+    private Snapshot snapshot(int movedRecords) {
+        return new Snapshot(id.tableId(), index.mark(durable), ledger.toState(), movedRecords);
+    }
+
+    private boolean write(Snapshot snapshot) {
+        MemorySegment bytes = snapshot.encode();
+        if (!wal.makeRoom(bytes.byteSize())) {
+            return false;
+        }
+        long location = wal.append(EntryType.SNAPSHOT, bytes, Wal.NO_BYTES);
+        noteSnapshot(location, snapshot.durable().recordNumber(), bytes.byteSize());
+        return true;
+    }
+
+    private void add(long position, long location, int sizeBytes) {
+        synchronized (this) {
+            index.add(position, location, sizeBytes);
+        }
+        uncommittedBytes += sizeBytes;
+        backlog.addedBytes += sizeBytes;
+        count(sizeBytes, 1);
+    }
+
+    private void truncateAfter(long number) {
+        long bytes = index.sizeBytes(number, lastNumber());
+        uncommittedBytes -= bytes;
+        count(-bytes, number - lastNumber());
+        heardCommitted = Math.min(heardCommitted, number);
+        synchronized (this) {
+            index.truncateAfter(number);
+        }
+    }
+
+    private void count(long bytes, long records) {
+        backlogBytes += bytes;
+        backlogRecords += records;
+        backlog.bytes += bytes;
+        backlog.records += records;
+    }
+
+    private void publish() {
+        committedPosition = index.position(committed);
+        sealableBytes = backlogBytes - uncommittedBytes;
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidewater.log.replica;
+
+import io.tidewater.log.wal.Wal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Frees the oldest segments of the shared log, once more than a window of it is no longer needed. First each replica that
+ * a restart would rebuild from such a segment writes a snapshot, and stragglers have their records moved.
+ */
+public final class Trimmer {
+    /** A replica is moved in one go, so this bounds how long the log's thread is held up. */
+    private static final long MAX_MOVED_BYTES = 256L << 20;
+
+    /** Writing more than this in one step would show in acknowledgments. */
+    private static final long STEP_BYTES = 512L << 10;
+
+    private final Wal wal;
+    private final Backlog backlog;
+    private final long windowBytes;
+    private final long segmentBytes;
+
+    /** The oldest segment can go once the log is synced to here; -1 while it is still in use. */
+    private long releasedAt = -1;
+
+    public Trimmer(Wal wal, Backlog backlog, long windowBytes, long segmentBytes) {
+        this.wal = wal;
+        this.backlog = backlog;
+        this.windowBytes = windowBytes;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /** How much of the log may be neither backlog nor snapshot. It grows with the snapshots, so they stay a small cost. */
+    public long allowanceBytes() {
+        return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes;
+    }
+
+    public void step(Collection<Replica> replicas) {
+        while (true) {
+            if (releasedAt < 0) {
+                int segment = wal.oldestClosedSegment();
+                if (segment == 0 || unneededBytes() <= allowanceBytes() || !release(segment, replicas)) {
+                    return;
+                }
+                replicas.forEach(replica -> replica.trimThrough(segment));
+                releasedAt = wal.end();
+            }
+            if (wal.synced() < releasedAt) {
+                return;
+            }
+            releasedAt = -1;
+            wal.trimOldest();
+        }
+    }
+
+    private long unneededBytes() {
+        return wal.sizeBytes() - backlog.bytes - backlog.snapshotBytes;
+    }
+
+    private boolean release(int segment, Collection<Replica> replicas) {
+        List<Replica> stragglers = new ArrayList<>();
+        long movedBytes = 0;
+        for (Replica replica : replicas) {
+            if (replica.holdsUp(segment)) {
+                stragglers.add(replica);
+                movedBytes += replica.backlogBytes();
+                // Waiting for the seal is cheaper, until far more would be freed than copied.
+                if (replica.backlogBytes() > MAX_MOVED_BYTES || unneededBytes() < 2 * (allowanceBytes() + movedBytes)) {
+                    return false;
+                }
+            }
+        }
+        long stopAtBytes = wal.sizeBytes() + STEP_BYTES;
+        for (Replica straggler : stragglers) {
+            if (wal.sizeBytes() > stopAtBytes || !wal.hasSlack() || !straggler.relocate()) {
+                return false;
+            }
+        }
+        for (Replica replica : replicas) {
+            if (replica.restartsFrom(segment) && (wal.sizeBytes() > stopAtBytes || !replica.checkpoint())) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,20 @@
+package io.tidewater.log.wal;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The storage under the log. A failure other than lack of space is thrown, and stops the log for good. */
+public interface Disk {
+    /** The files that earlier runs left, in any order. */
+    List<SegmentFile> existing();
+
+    /** A new file whose blocks are reserved, so that no write to it can run out of space. Null if the disk is full. */
+    @Nullable
+    SegmentFile allocate(int sizeBytes);
+
+    /** Runs an fsync away from the log's thread, and then {@code done} on it. */
+    void sync(Runnable work, Runnable done);
+
+    /** Like {@link #sync} for slow upkeep, which runs in order and never delays a sync. */
+    void chore(Runnable work, Runnable done);
+}

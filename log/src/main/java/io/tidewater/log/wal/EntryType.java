@@ -1,0 +1,11 @@
+package io.tidewater.log.wal;
+
+/** What an entry holds. The stored code is the ordinal plus one, so add new types at the end. */
+public enum EntryType {
+    /** The next record of a partition. It replaces any with the same or a higher number. */
+    RECORD,
+    /** A copy of a record from an old segment. It takes effect with the snapshot that follows its group. */
+    MOVED_RECORD,
+    /** A partition's state, which stands in for the records that have been trimmed. */
+    SNAPSHOT
+}

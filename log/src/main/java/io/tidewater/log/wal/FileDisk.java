@@ -1,0 +1,215 @@
+package io.tidewater.log.wal;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A folder of segment files. Their names mean nothing, so recycling one needs no rename. */
+public final class FileDisk implements Disk, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+
+    private final Path folder;
+    private final Executor logThread;
+    private final ExecutorService syncs = singleThread("log-sync");
+    private final ExecutorService chores = singleThread("log-chores");
+    private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
+    private boolean full;
+
+    /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
+    public FileDisk(Path folder, Executor logThread) {
+        this.folder = folder;
+        this.logThread = logThread;
+        uncheck(() -> {
+            Files.createDirectories(folder);
+            forceFolder(folder.toAbsolutePath().resolve(".."));
+        });
+    }
+
+    /** The space that the log could use: what is free, and what it has already. */
+    public long availableBytes() {
+        try {
+            long bytes = Files.getFileStore(folder).getUsableSpace();
+            for (Path path : paths()) {
+                bytes += Files.size(path);
+            }
+            return bytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot measure " + folder, e);
+        }
+    }
+
+    @Override
+    public List<SegmentFile> existing() {
+        List<SegmentFile> found = new ArrayList<>();
+        uncheck(() -> {
+            for (Path path : paths()) {
+                found.add(map(path, FileChannel.open(path, READ, WRITE)));
+            }
+        });
+        return found;
+    }
+
+    @Override
+    public @Nullable SegmentFile allocate(int sizeBytes) {
+        Path path = folder.resolve(UUID.randomUUID() + ".wal");
+        try {
+            try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+                Preallocator.reserve(path, channel, sizeBytes);
+            }
+            SegmentFile file = map(path, FileChannel.open(path, READ, WRITE));
+            full = false;
+            return file;
+        } catch (IOException e) {
+            if (!full) {
+                LOG.warn(
+                        "Cannot add a log file in {}; writes are refused until there is room: {}",
+                        folder,
+                        e.toString());
+            }
+            full = true;
+            uncheck(() -> Files.deleteIfExists(path));
+            return null;
+        }
+    }
+
+    @Override
+    public void sync(Runnable work, Runnable done) {
+        syncs.execute(() -> perform(work, done));
+    }
+
+    @Override
+    public void chore(Runnable work, Runnable done) {
+        chores.execute(() -> perform(work, done));
+    }
+
+    /** Mappings outlive this, so a query that still holds rows is safe. */
+    @Override
+    public void close() {
+        syncs.close();
+        chores.close();
+        files.forEach(file -> uncheck(file.channel::close));
+    }
+
+    private void perform(Runnable work, Runnable done) {
+        try {
+            work.run();
+            logThread.execute(done);
+        } catch (RuntimeException e) {
+            logThread.execute(() -> {
+                throw e;
+            });
+        }
+    }
+
+    private List<Path> paths() throws IOException {
+        List<Path> paths = new ArrayList<>();
+        try (DirectoryStream<Path> listing = Files.newDirectoryStream(folder, "*.wal")) {
+            listing.forEach(paths::add);
+        }
+        return paths;
+    }
+
+    private MappedFile map(Path path, FileChannel channel) throws IOException {
+        MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        MappedFile file = new MappedFile(path, channel, bytes);
+        files.add(file);
+        return file;
+    }
+
+    private static void forceFolder(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
+        }
+    }
+
+    private static ExecutorService singleThread(String name) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+    }
+
+    private interface FileWork {
+        void run() throws IOException;
+    }
+
+    private void uncheck(FileWork work) {
+        try {
+            work.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException("The log's disk failed in " + folder, e);
+        }
+    }
+
+    private final class MappedFile implements SegmentFile {
+        private final Path path;
+        private final FileChannel channel;
+        private final MemorySegment bytes;
+        private volatile boolean nameSynced;
+
+        MappedFile(Path path, FileChannel channel, MemorySegment bytes) {
+            this.path = path;
+            this.channel = channel;
+            this.bytes = bytes;
+        }
+
+        @Override
+        public MemorySegment bytes() {
+            return bytes;
+        }
+
+        @Override
+        public void write(int offset, ByteBuffer source) {
+            uncheck(() -> {
+                for (long at = offset; source.hasRemaining(); ) {
+                    at += channel.write(source, at);
+                }
+            });
+        }
+
+        @Override
+        public void force() {
+            uncheck(() -> {
+                channel.force(false);
+                if (!nameSynced) {
+                    forceFolder(folder);
+                    nameSynced = true;
+                }
+            });
+        }
+
+        @Override
+        public void unload() {
+            bytes.unload();
+        }
+
+        @Override
+        public void delete() {
+            files.remove(this);
+            uncheck(() -> {
+                // The mapping would hold on to the blocks until it is collected.
+                channel.truncate(0).close();
+                Files.delete(path);
+            });
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidewater.log.wal;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The files that hold no segment. Syncing a file that was written before needs no journal commit, so they are reused. */
+final class FilePool {
+    /** Longer than the time between seals, each of which frees many files at once. */
+    private static final long KEEP_SPARE_MILLIS = 60_000;
+
+    private record Spare(SegmentFile file, long sinceMillis) {}
+
+    private final Disk disk;
+    private final int fileBytes;
+    private final Deque<Spare> spares = new ArrayDeque<>();
+    private final List<Segment> awaitingReaders = new ArrayList<>();
+    private boolean diskFull;
+    private long nowMillis;
+
+    FilePool(Disk disk, int fileBytes) {
+        this.disk = disk;
+        this.fileBytes = fileBytes;
+    }
+
+    /** Null if the disk is full. An entry too big for the usual size gets a file of its own. */
+    @Nullable
+    SegmentFile take(int neededBytes) {
+        if (neededBytes > fileBytes) {
+            return disk.allocate(neededBytes);
+        }
+        return hasSpare() ? spares.removeLast().file() : null;
+    }
+
+    boolean hasSpare() {
+        if (spares.isEmpty() && !diskFull) {
+            SegmentFile file = disk.allocate(fileBytes);
+            diskFull = file == null;
+            if (file != null) {
+                add(file);
+            }
+        }
+        return !spares.isEmpty();
+    }
+
+    /** Takes a file whose header is not valid. */
+    void add(SegmentFile file) {
+        if (file.bytes().byteSize() == fileBytes) {
+            spares.addLast(new Spare(file, nowMillis));
+        } else {
+            disk.chore(file::delete, () -> {});
+        }
+    }
+
+    /** Segments are erased oldest first, so those that a restart finds are always the end of the log, unbroken. */
+    void recycle(Segment segment) {
+        disk.chore(() -> SegmentHeader.erase(segment.file), () -> awaitingReaders.add(segment));
+    }
+
+    void tick(long now) {
+        nowMillis = now;
+        diskFull = false;
+        awaitingReaders.removeIf(segment -> {
+            if (segment.isPinned()) {
+                return false;
+            }
+            disk.chore(segment.file::unload, () -> add(segment.file));
+            return true;
+        });
+        if (spares.size() > 2 && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS) {
+            disk.chore(spares.removeFirst().file()::delete, () -> {});
+        }
+    }
+}

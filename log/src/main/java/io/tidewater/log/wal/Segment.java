@@ -1,0 +1,109 @@
+package io.tidewater.log.wal;
+
+import static io.tidewater.core.batch.ColumnBatch.INT;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stretch of the log in one file. After the header come entries, little-endian, each at a multiple of 8:
+ *
+ * <pre>
+ * u32 checksum | u32 descriptor: type in the top 4 bits, length of the payload in the rest | payload
+ * </pre>
+ *
+ * The checksum takes in the segment's number and salt, because a recycled file is full of entries that were once valid.
+ */
+public final class Segment {
+    static final int ENTRY_HEADER_BYTES = 8;
+    static final int MAX_PAYLOAD_BYTES = (1 << 28) - 1;
+
+    private static final EntryType[] TYPES = EntryType.values();
+
+    final SegmentFile file;
+    final SegmentHeader header;
+
+    /** Owned by the log's thread. */
+    int end = SegmentHeader.BYTES;
+
+    /** Whether it may have been read since it was last unloaded. */
+    volatile boolean resident;
+
+    private final AtomicInteger pins = new AtomicInteger();
+
+    Segment(SegmentFile file, SegmentHeader header) {
+        this.file = file;
+        this.header = header;
+    }
+
+    static int entryBytes(long payloadBytes) {
+        return Math.toIntExact((ENTRY_HEADER_BYTES + payloadBytes + 7) & ~7L);
+    }
+
+    static int descriptor(EntryType type, int payloadBytes) {
+        return (type.ordinal() + 1) << 28 | payloadBytes;
+    }
+
+    public int number() {
+        return header.number();
+    }
+
+    /** Keeps the file from being recycled. The caller must hold the lock of an index that still points here. */
+    public void pin() {
+        pins.incrementAndGet();
+    }
+
+    public void unpin() {
+        pins.decrementAndGet();
+    }
+
+    /** A view of an entry's payload. Making it reads nothing. */
+    public MemorySegment payload(long location, int sizeBytes) {
+        if (!resident) {
+            resident = true;
+        }
+        return file.bytes().asSlice((long) Wal.offsetOf(location) + ENTRY_HEADER_BYTES, sizeBytes);
+    }
+
+    /** Throws if the disk has damaged this entry since it was written. */
+    public void verify(long location) {
+        if (validType(Wal.offsetOf(location)) == null) {
+            throw new IllegalStateException("The entry at offset %d of log segment %d fails its checksum"
+                    .formatted(Wal.offsetOf(location), number()));
+        }
+    }
+
+    boolean isPinned() {
+        return pins.get() > 0;
+    }
+
+    int capacity() {
+        return (int) file.bytes().byteSize();
+    }
+
+    int payloadBytes(int offset) {
+        return file.bytes().get(INT, offset + 4L) & MAX_PAYLOAD_BYTES;
+    }
+
+    /** The type of the entry at this offset, or null if there is no whole one. */
+    @Nullable
+    EntryType validType(int offset) {
+        if (capacity() - offset < ENTRY_HEADER_BYTES) {
+            return null;
+        }
+        int descriptor = file.bytes().get(INT, offset + 4L);
+        int code = descriptor >>> 28;
+        if (code == 0 || code > TYPES.length || entryBytes(payloadBytes(offset)) > capacity() - offset) {
+            return null;
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(payload(offset, payloadBytes(offset)).asByteBuffer());
+        return file.bytes().get(INT, offset) == checksum(crc, descriptor) ? TYPES[code - 1] : null;
+    }
+
+    int checksum(CRC32C ofPayload, int descriptor) {
+        return (int) ofPayload.getValue() ^ descriptor ^ header.number() ^ header.salt();
+    }
+}

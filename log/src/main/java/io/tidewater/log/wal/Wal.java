@@ -1,0 +1,270 @@
+package io.tidewater.log.wal;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log that all of a node's replicas share. Entries gather in a buffer, go to the page cache in one write, and are
+ * synced in groups. They are read through memory maps, so the page cache decides what stays in memory.
+ *
+ * <p>A location is {@code segment number * 2^32 + offset}, and only grows. Owned by the log's thread, apart from
+ * {@link #segment}.
+ */
+public final class Wal {
+    public static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
+
+    private static final int MAX_BUFFER_BYTES = 1 << 20;
+    private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
+
+    private final Disk disk;
+    private final FilePool pool;
+    private final RandomGenerator random;
+    private final ByteBuffer buffer;
+    private final MemorySegment bufferBytes;
+    private final CRC32C crc = new CRC32C();
+    private final Deque<Segment> segments = new ArrayDeque<>();
+    private final Map<Integer, Segment> byNumber = new ConcurrentHashMap<>();
+    private final List<SegmentFile> unsyncedFiles = new ArrayList<>();
+
+    /** Null until this run's first entry: what follows the end of an earlier run's segment may be torn. */
+    private @Nullable Segment open;
+
+    private int flushedOffset;
+    private long incarnation;
+    private long sizeBytes;
+    private long end;
+    private long synced;
+    private long unsyncedBytes;
+    private boolean syncing;
+
+    public Wal(Disk disk, int segmentBytes, RandomGenerator random) {
+        this.disk = disk;
+        this.pool = new FilePool(disk, segmentBytes);
+        this.random = random;
+        this.buffer = ByteBuffer.allocateDirect(Math.min(segmentBytes, MAX_BUFFER_BYTES))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        this.bufferBytes = MemorySegment.ofBuffer(buffer);
+    }
+
+    public static int segmentOf(long location) {
+        return (int) (location >>> 32);
+    }
+
+    static int offsetOf(long location) {
+        return (int) location;
+    }
+
+    static long location(int segment, int offset) {
+        return (long) segment << 32 | offset;
+    }
+
+    /** Reads back earlier runs' entries, all of which are then synced. Call it once, before anything else. */
+    public void replay(WalScan.Visitor visitor) {
+        WalScan.run(disk, pool, this::adopt, visitor);
+        for (Segment segment : segments) {
+            sizeBytes += segment.end;
+            incarnation = segment.header.incarnation();
+            end = location(segment.number(), segment.end);
+        }
+        synced = end;
+    }
+
+    /** The cluster incarnation that the entries belong to, or 0 if there are none. */
+    public long incarnation() {
+        return incarnation;
+    }
+
+    /** A restart ignores all that was written before the first entry of a new incarnation. */
+    public void startIncarnation(long next) {
+        flush();
+        open = null;
+        incarnation = next;
+    }
+
+    /** Whether an entry of this size can be appended now. False means that the disk is full. */
+    public boolean makeRoom(long payloadBytes) {
+        if (payloadBytes > Segment.MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException("A log entry cannot hold %d bytes".formatted(payloadBytes));
+        }
+        int entryBytes = Segment.entryBytes(payloadBytes);
+        if (open != null && entryBytes <= open.capacity() - open.end) {
+            return true;
+        }
+        SegmentFile file = pool.take(SegmentHeader.BYTES + entryBytes);
+        if (file == null) {
+            return false;
+        }
+        flush();
+        Segment last = segments.peekLast();
+        SegmentHeader header = new SegmentHeader(
+                last == null ? 1 : last.number() + 1, random.nextInt(), incarnation, last == null ? 0 : last.end);
+        open = new Segment(file, header);
+        adopt(open);
+        flushedOffset = 0;
+        sizeBytes += SegmentHeader.BYTES;
+        stage(header.encode());
+        return true;
+    }
+
+    /** Whether a whole segment is in hand for recovery and trimming, which must go on when the disk is full. */
+    public boolean hasSlack() {
+        return pool.hasSpare();
+    }
+
+    /** Appends the two parts as one payload, for which {@link #makeRoom} has just said yes. */
+    public long append(EntryType type, MemorySegment head, MemorySegment body) {
+        Segment segment = Objects.requireNonNull(open);
+        int payloadBytes = (int) (head.byteSize() + body.byteSize());
+        int entryBytes = Segment.entryBytes(payloadBytes);
+        int descriptor = Segment.descriptor(type, payloadBytes);
+        crc.reset();
+        crc.update(head.asByteBuffer());
+        crc.update(body.asByteBuffer());
+        if (buffer.remaining() < Segment.ENTRY_HEADER_BYTES) {
+            flush();
+        }
+        buffer.putInt(segment.checksum(crc, descriptor)).putInt(descriptor);
+        stage(head);
+        stage(body);
+        stage(PADDING.asSlice(0, entryBytes - Segment.ENTRY_HEADER_BYTES - payloadBytes));
+        long location = location(segment.number(), segment.end);
+        segment.end += entryBytes;
+        sizeBytes += entryBytes;
+        unsyncedBytes += entryBytes;
+        end = location + entryBytes;
+        return location;
+    }
+
+    /** An entry's payload. From now on other threads can read it and all before it. */
+    public MemorySegment read(long location, int payloadBytes) {
+        Segment segment = open;
+        if (segment == null || segment.number() != segmentOf(location)) {
+            return segment(segmentOf(location)).payload(location, payloadBytes);
+        }
+        if (offsetOf(location) + Segment.entryBytes(payloadBytes) > flushedOffset) {
+            flush();
+        }
+        return segment.payload(location, payloadBytes);
+    }
+
+    /** Like {@link #read}, for bytes that are about to be copied: damage on this disk must not spread. */
+    public MemorySegment readVerified(long location, int payloadBytes) {
+        if (open == null || open.number() != segmentOf(location)) {
+            segment(segmentOf(location)).verify(location);
+        }
+        return read(location, payloadBytes);
+    }
+
+    /** Any thread may call, for a segment that an index points to. */
+    public Segment segment(int number) {
+        return Objects.requireNonNull(byNumber.get(number), "The segment has been trimmed");
+    }
+
+    /** Hands what has gathered to the page cache. */
+    public void flush() {
+        if (open == null || buffer.position() == 0) {
+            return;
+        }
+        int bytes = buffer.position();
+        open.file.write(flushedOffset, buffer.flip());
+        buffer.clear();
+        flushedOffset += bytes;
+        if (!unsyncedFiles.contains(open.file)) {
+            unsyncedFiles.add(open.file);
+        }
+    }
+
+    /** Starts to sync all that was appended, unless a sync is running: what arrives meanwhile forms the next group. */
+    public void sync() {
+        flush();
+        if (syncing || unsyncedFiles.isEmpty()) {
+            return;
+        }
+        syncing = true;
+        List<SegmentFile> files = List.copyOf(unsyncedFiles);
+        unsyncedFiles.clear();
+        long through = end;
+        long bytes = unsyncedBytes;
+        disk.sync(() -> files.forEach(SegmentFile::force), () -> {
+            syncing = false;
+            synced = through;
+            unsyncedBytes -= bytes;
+        });
+    }
+
+    /** The location just after the last entry. */
+    public long end() {
+        return end;
+    }
+
+    /** Every entry below this location survives a loss of power. */
+    public long synced() {
+        return synced;
+    }
+
+    public long unsyncedBytes() {
+        return unsyncedBytes;
+    }
+
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** The number of the oldest segment, or 0 if it is also the newest. */
+    public int oldestClosedSegment() {
+        return segments.size() < 2 ? 0 : segments.getFirst().number();
+    }
+
+    /** Frees the oldest segment. No index may point to it, and whatever replaces its entries must be synced. */
+    public void trimOldest() {
+        Segment segment = segments.removeFirst();
+        byNumber.remove(segment.number());
+        sizeBytes -= segment.end;
+        pool.recycle(segment);
+    }
+
+    /** Recycles files, and keeps the pages that are mapped in to about the given size. */
+    public void tick(long nowMillis, long maxResidentBytes) {
+        pool.tick(nowMillis);
+        long residentBytes = 0;
+        for (Segment segment : segments.reversed()) {
+            if (segment.resident) {
+                residentBytes += segment.end;
+                if (residentBytes > maxResidentBytes) {
+                    // A reader that holds a pin can bring pages back without saying so.
+                    segment.resident = segment.isPinned();
+                    disk.chore(segment.file::unload, () -> {});
+                }
+            }
+        }
+    }
+
+    private void adopt(Segment segment) {
+        segments.addLast(segment);
+        byNumber.put(segment.number(), segment);
+    }
+
+    private void stage(MemorySegment bytes) {
+        long copied = 0;
+        while (copied < bytes.byteSize()) {
+            if (!buffer.hasRemaining()) {
+                flush();
+            }
+            int count = (int) Math.min(buffer.remaining(), bytes.byteSize() - copied);
+            MemorySegment.copy(bytes, copied, bufferBytes, buffer.position(), count);
+            buffer.position(buffer.position() + count);
+            copied += count;
+        }
+    }
+}

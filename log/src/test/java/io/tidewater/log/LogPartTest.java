@@ -1,0 +1,274 @@
+package io.tidewater.log;
+
+import static io.tidewater.log.LoopbackCluster.NODES;
+import static io.tidewater.log.LoopbackCluster.TABLE;
+import static io.tidewater.log.LoopbackCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.log.HotRows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class LogPartTest {
+    private static final int ROWS = 1_000;
+
+    @TempDir
+    Path folder;
+
+    private LoopbackCluster cluster;
+
+    @BeforeEach
+    void start() {
+        cluster = new LoopbackCluster(folder, 1, Map.of("hot.max_bytes", "4MiB"), _ -> "a");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void servesReplicatedRowsByPosition() {
+        assertThat(write("a", 0).join()).isEqualTo(new WriteAck(Level.REPLICATED, TABLE, 0, at(ROWS), ROWS, false));
+        write("a", 1).join();
+
+        try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, at(998), at(1_002)))) {
+            assertThat(Batches.values(rows)).containsExactly(998L, 999L, 1_000L, 1_001L);
+            assertThat(rows.covered()).isEqualTo(PositionRanges.of(0, at(998), at(1_002)));
+        }
+        assertThat(cluster.log("a").hotTier().ledPositions(TABLE)).containsExactly(at(2 * ROWS));
+        assertThat(cluster.log("b").hotTier().ledPositions(TABLE)).containsExactly(-1);
+        assertThat(problem(write("b", 2)).code()).isEqualTo(ErrorCode.NOT_LEADER);
+    }
+
+    @Test
+    void tellsRetriesFromMistakes() {
+        writeAll("a", 0, 40);
+
+        assertThat(write("a", 8).join()).isEqualTo(new WriteAck(Level.REPLICATED, TABLE, 0, at(9 * ROWS), ROWS, true));
+        Problem tooOld = problem(write("a", 7));
+        assertThat(tooOld.code()).isEqualTo(ErrorCode.ALREADY_WRITTEN);
+        assertThat(tooOld.token()).isEqualTo(Token.of(TABLE, 0, at(9 * ROWS)));
+        Problem gap = problem(write("a", 41));
+        assertThat(gap.code()).isEqualTo(ErrorCode.SEQUENCE_GAP);
+        assertThat(gap.nextSequence()).isEqualTo(40);
+        WriteRequest other =
+                new WriteRequest(TABLE, 0, "p", 39, 0, Level.REPLICATED, 30_000, Batches.counting(5, ROWS));
+        assertThat(problem(cluster.log("a").logs().append(other)).code()).isEqualTo(ErrorCode.SEQUENCE_REUSED);
+    }
+
+    @Test
+    void statusFencesAttemptsInFlightAndIsSafeToRepeat() {
+        write("a", 0).join();
+
+        assertThat(status("a", 0).written()).isTrue();
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, null, null, 1, 1));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, null, null, 1, 1));
+        Problem late = problem(write("a", 1));
+        assertThat(late.code()).isEqualTo(ErrorCode.FENCED);
+        assertThat(late.generation()).isEqualTo(1);
+    }
+
+    @Test
+    void failsOverWithoutTheStore() {
+        writeAll("a", 0, 10);
+        cluster.storeDown = true;
+        cluster.crash("a");
+        cluster.elect(_ -> "b");
+        cluster.awaitServing();
+
+        assertThat(write("b", 9).join().duplicate()).isTrue();
+        assertThat(write("b", 10).join().position()).isEqualTo(Position.of(2, ROWS));
+        assertHolds("b", 11);
+        await("b", at(10 * ROWS)).join();
+        assertThat(problem(await("b", at(10 * ROWS + 1))).code()).isEqualTo(ErrorCode.POSITION_LOST);
+    }
+
+    @Test
+    void keepsRowsAndProducersWhenAllNodesRestartAfterTrimming() {
+        writeAndSeal(2_000);
+        writeAll("a", 2_000, 2_010);
+        cluster.storeDown = true;
+        NODES.forEach(cluster::crash);
+        NODES.forEach(cluster::start);
+        cluster.elect(_ -> "c");
+        cluster.awaitSettled();
+
+        assertThat(write("c", 1_990).join().duplicate()).isTrue();
+        assertThat(cluster.seal(
+                        "c",
+                        unsealed -> assertThat(Batches.values(unsealed.rows())).endsWith(2_010L * ROWS - 1)))
+                .isEqualTo(10 * ROWS);
+    }
+
+    @Test
+    void recyclesItsFilesButNotUnderAReader() throws IOException {
+        write("a", 0).join();
+        try (HotRows pinned = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(ROWS)))) {
+            writeAndSeal(8_000);
+            assertThat(Batches.values(pinned))
+                    .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+        }
+        for (String node : NODES) {
+            eventually("the log is trimmed", () -> cluster.metric(node, "log_disk_bytes") < 8 << 20);
+        }
+        try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, Long.MAX_VALUE))) {
+            assertThat(rows.covered().after(0)).isBetween(at(ROWS), at(7_900L * ROWS));
+        }
+    }
+
+    @Test
+    void bringsAnEmptyReplicaUpToDate() throws IOException {
+        cluster.crash("c");
+        try (Stream<Path> files = Files.list(folder.resolve("c/log"))) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+        writeAndSeal(2_000);
+        writeAll("a", 2_000, 2_005);
+        cluster.start("c");
+        cluster.awaitSettled();
+        cluster.crash("a");
+        cluster.elect(_ -> "c");
+        cluster.awaitServing();
+
+        assertThat(write("c", 1_980).join().duplicate()).isTrue();
+        assertThat(cluster.seal("c", _ -> {})).isEqualTo(5 * ROWS);
+    }
+
+    @Test
+    void aPlannedMoveKeepsAcceptedRows() {
+        List<CompletableFuture<WriteAck>> acks = new ArrayList<>();
+        for (int sequence = 0; sequence < 200; sequence++) {
+            acks.add(cluster.log("a").logs().append(request(sequence, Level.ACCEPTED)));
+        }
+        acks.forEach(CompletableFuture::join);
+        cluster.elect(_ -> "b");
+        assertThat(cluster.log("a").drain(Deadline.afterMillis(30_000))).isTrue();
+        cluster.crash("a");
+        cluster.awaitServing();
+
+        assertHolds("b", 200);
+    }
+
+    @Test
+    void refusesWithAHintWhenFullAndStillSettlesWrites() {
+        cluster.storeDown = true;
+        assertThat(problem(cluster.log("a").logs().append(request(0, Level.DURABLE)))
+                        .code())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        int written = 0;
+        while (write("a", written).handle((ack, _) -> ack != null).join()) {
+            written++;
+        }
+
+        Problem full = problem(write("a", written));
+        assertThat(full.code()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(full.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
+        assertThat(full.retryAfterMillis()).isPositive();
+        assertThat(written * ROWS * 8).isBetween(3 << 20, 4 << 20);
+        assertThat(cluster.log("a")
+                        .logs()
+                        .append(request(written - 1, Level.DURABLE))
+                        .join()
+                        .duplicate())
+                .isTrue();
+        assertThat(status("a", written - 1).written()).isTrue();
+        WriteRequest quiet =
+                new WriteRequest(TABLE, 0, "quiet", 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, ROWS));
+        assertThat(cluster.log("a").logs().append(quiet).join().duplicate()).isFalse();
+    }
+
+    @Test
+    void takesABatchBiggerThanTheBudgetAndASegment() {
+        int rows = 1_000_000;
+        WriteRequest big = new WriteRequest(TABLE, 0, "", 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, rows));
+        cluster.log("a").logs().append(big).join();
+
+        assertHolds("a", rows / ROWS);
+    }
+
+    private static long at(long index) {
+        return Position.of(1, index);
+    }
+
+    private static WriteRequest request(long sequence, Level level) {
+        return new WriteRequest(TABLE, 0, "p", sequence, 0, level, 30_000, Batches.counting(sequence * ROWS, ROWS));
+    }
+
+    private static Problem problem(CompletableFuture<?> failing) {
+        return TidewaterException.from(catchThrowable(failing::join)).problem();
+    }
+
+    private CompletableFuture<WriteAck> write(String node, long sequence) {
+        return cluster.log(node).logs().append(request(sequence, Level.REPLICATED));
+    }
+
+    /** Pipelines the batches, and sends them again after a refusal. */
+    private void writeAll(String node, int from, int to) {
+        eventually("the batches are written", () -> {
+            List<CompletableFuture<Boolean>> acks = LongStream.range(from, to)
+                    .mapToObj(sequence -> write(node, sequence)
+                            .handle((ack, failure) -> ack != null
+                                    || TidewaterException.from(failure).code() == ErrorCode.ALREADY_WRITTEN))
+                    .toList();
+            return acks.stream().map(CompletableFuture::join).toList().stream().allMatch(written -> written);
+        });
+    }
+
+    private void writeAndSeal(int batches) {
+        for (int from = 0; from < batches; from += 100) {
+            writeAll("a", from, from + 100);
+            cluster.seal("a", _ -> {});
+        }
+    }
+
+    private WriteStatus status(String node, long sequence) {
+        return cluster.log(node)
+                .logs()
+                .status(new StatusRequest(TABLE, "p", sequence, 0, 30_000))
+                .join();
+    }
+
+    private CompletableFuture<Void> await(String node, long position) {
+        return cluster.log(node)
+                .logs()
+                .await(List.of(new Token.Mark(TABLE, 0, position)), Level.REPLICATED, Deadline.afterMillis(30_000));
+    }
+
+    private void assertHolds(String node, int batches) {
+        try (HotRows rows = cluster.log(node).hotTier().pin(TABLE, PositionRanges.of(0, 0, Long.MAX_VALUE))) {
+            assertThat(Batches.values(rows))
+                    .isEqualTo(
+                            LongStream.range(0, (long) batches * ROWS).boxed().toList());
+        }
+    }
+}
