@@ -44,9 +44,7 @@ final class ArrowResult {
                         "tidewater.cut",
                         head.cut().toString(),
                         "tidewater.behind",
-                        head.behind().stream()
-                                .map(late -> late.table() + ":" + late.partition())
-                                .collect(Collectors.joining(","))));
+                        JsonResult.textOf(head.behind())));
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot root = VectorSchemaRoot.create(schema, allocator)) {
             // It is not closed on failure, because closing would mark the end of a stream that is not whole.

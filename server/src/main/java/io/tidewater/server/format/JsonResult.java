@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.io.StringWriter;
 
 /** Writes a query's result as one JSON object. Numbers keep every digit. */
 public final class JsonResult {
@@ -41,23 +42,32 @@ public final class JsonResult {
         }
         json.writeEndArray();
         json.writeStringField("cut", head.cut().toString());
-        json.writeArrayFieldStart("behind");
-        for (Laggard laggard : head.behind()) {
-            writeLaggard(json, laggard);
-        }
-        json.writeEndArray();
+        json.writeFieldName("behind");
+        writeLaggards(json, head.behind());
         json.writeEndObject();
         json.writeRaw('\n');
         json.flush();
     }
 
-    public static void writeLaggard(JsonGenerator json, Laggard laggard) throws IOException {
+    public static void writeLaggards(JsonGenerator json, List<Laggard> laggards) throws IOException {
+        json.writeStartArray();
+        for (Laggard laggard : laggards) {
         json.writeStartObject();
         json.writeStringField("table", laggard.table());
         json.writeNumberField("partition", laggard.partition());
         json.writeNumberField("lag_ms", laggard.lagMillis());
         json.writeStringField("reason", laggard.reason());
         json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    static String textOf(List<Laggard> laggards) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = JSON.createGenerator(text)) {
+            writeLaggards(json, laggards);
+        }
+        return text.toString();
     }
 
     private static void writeRows(JsonGenerator json, List<ResultColumn> columns, ColumnBatch batch)

@@ -186,11 +186,8 @@ public final class StageEndpoints {
             }
             json.writeEndObject();
         }
-        json.writeArrayFieldStart("behind");
-        for (Laggard laggard : stage.behind()) {
-            JsonResult.writeLaggard(json, laggard);
-        }
-        json.writeEndArray();
+        json.writeFieldName("behind");
+JsonResult.writeLaggards(json, stage.behind());
     }
 
     private static void writePosition(JsonGenerator json, long position) throws IOException {

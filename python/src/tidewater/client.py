@@ -1,0 +1,92 @@
+"""Queries, waits and watermarks."""
+
+import json
+import uuid
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, Self, TypeAlias
+from urllib.parse import quote
+
+import pyarrow
+
+from tidewater.encoding import to_json
+from tidewater.producer import Ack, Producer
+from tidewater.transport import Transport, retry
+
+if TYPE_CHECKING:
+    import pandas
+
+Tokens: TypeAlias = str | Ack | Iterable[str | Ack]
+
+
+@dataclass(frozen=True)
+class Result:
+    """A whole result."""
+
+    arrow: pyarrow.Table
+    #: Pass this as `at` to read the same rows again. After an INSERT it is the write's token.
+    cut: str
+    #: The partitions, as (table, partition), that a `stale_ok` query read at an older position.
+    behind: list[tuple[str, int]]
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        return self.arrow.to_pandas()
+
+    def to_dicts(self) -> list[dict[str, Any]]:
+        rows: list[dict[str, Any]] = self.arrow.to_pylist()
+        return rows
+
+
+class Client:
+    """A cluster, by the HTTP addresses of one or more of its nodes. Threads may share it. Timeouts are in seconds."""
+
+    def __init__(self, urls: str | Sequence[str] = "http://127.0.0.1:7401", *, key: str | None = None, timeout: float = 30) -> None:
+        self._transport = Transport([urls] if isinstance(urls, str) else urls, key)
+        self._timeout = timeout
+
+    def producer(self, table: str, producer_id: str | None = None) -> Producer:
+        """Opens a producer. A table remembers every ID for good, so give a job that runs often an ID of its own."""
+        return Producer(self._transport, _path(table), producer_id or f"python-{uuid.uuid4()}", self._timeout)
+
+    def query(self, sql: str, params: Sequence[object] = (), *, after: Tokens = (), at: Tokens = (), stale_ok: bool = False, timeout: float | None = None) -> Result:
+        """Runs one statement. It is not repeated once it may have taken effect, since it could be an INSERT."""
+        body = to_json({"sql": sql, "params": params, "after": _texts(after), "at": _texts(at), "stale_ok": stale_ok, "format": "arrow"})
+        response = retry(
+            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body),
+            timeout or self._timeout,
+            lambda error: error.outcome in (None, "not_written") and error.code != "TIMEOUT",
+        )
+        if response.headers["Content-Type"] == "application/json":
+            write = json.loads(response.data)
+            return Result(pyarrow.Table.from_pylist([write]), write["token"], [])
+        table = pyarrow.ipc.open_stream(response.data).read_all()
+        metadata = table.schema.metadata
+        behind = [(late["table"], late["partition"]) for late in json.loads(metadata[b"tidewater.behind"])]
+        return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
+
+    def wait(self, tokens: Tokens, stage: str, *, timeout: float | None = None) -> None:
+        """Returns once a stage, such as "durable" or "view:NAME", has passed the tokens."""
+        self._transport.call("/v1/wait", timeout or self._timeout, {"tokens": _texts(tokens), "stage": stage})
+
+    def watermarks(self, table: str) -> dict[str, dict[str, Any]]:
+        """By stage: its `token`, its `positions`, and the partitions that are `behind`."""
+        stages: dict[str, dict[str, Any]] = self._transport.call(f"{_path(table)}/watermarks", self._timeout)["stages"]
+        return stages
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        self.close()
+
+
+def _path(table: str) -> str:
+    return f"/v1/tables/{quote(table, safe='')}"
+
+
+def _texts(tokens: Tokens) -> list[str]:
+    return [token.token if isinstance(token, Ack) else token for token in ([tokens] if isinstance(tokens, str | Ack) else tokens)]

@@ -1,0 +1,22 @@
+"""The one exception that the client raises for a cluster's answers."""
+
+from typing import Any
+
+
+class TidewaterError(Exception):
+    """A refusal or failure, with the stable `code` and the details of the HTTP interface."""
+
+    def __init__(self, code: str, message: str, **details: Any) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+        self.message = message
+        #: For a write: "not_written", "unknown" or "written".
+        self.outcome: str | None = details.get("outcome")
+        self.retry_after_ms: int | None = details.get("retry_after_ms")
+        self.level: str | None = details.get("level")
+        self.token: str | None = details.get("token")
+
+    @property
+    def is_transient(self) -> bool:
+        """Whether the same request may succeed later."""
+        return self.code in ("OVERLOADED", "UNAVAILABLE", "TIMEOUT")

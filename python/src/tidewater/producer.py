@@ -1,0 +1,147 @@
+"""Writes that are retried without ever doubling a row."""
+
+import json
+from dataclasses import dataclass
+from types import TracebackType
+from typing import Any, Literal, Self, TypeAlias
+
+from tidewater.encoding import Rows, encode_rows
+from tidewater.errors import TidewaterError
+from tidewater.transport import Transport, attempt_seconds, retry
+
+Level: TypeAlias = Literal["accepted", "replicated", "durable"]
+
+# A partition can compare a retry with this many of a producer's latest batches.
+_REMEMBERED_BATCHES = 32
+_NEVER_USED_SEQUENCE = 2**63 - 1
+
+
+@dataclass(frozen=True)
+class Ack:
+    """A batch is written. Pass this, or its token, to a query or a wait."""
+
+    level: Level
+    token: str
+    sequence: int
+
+
+@dataclass
+class _Batch:
+    sequence: int
+    body: bytes
+    content_type: str
+    may_be_written: bool = False
+
+
+class Producer:
+    """Numbers one producer's batches. Use it from one thread, and only one for each ID at a time.
+
+    Opening it fences any earlier process with the same ID. `next_sequence` then says how many batches that ID has
+    written, which is where a restarted job goes on.
+    """
+
+    def __init__(self, transport: Transport, path: str, producer_id: str, timeout: float) -> None:
+        self._transport = transport
+        self._path = path
+        self._id = producer_id
+        self._timeout = timeout
+        self._table_id = transport.call(path, timeout)["table_id"]
+        #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
+        self._held: list[tuple[_Batch, str]] = []
+        self._uncertain: _Batch | None = None
+        status = self._status(_NEVER_USED_SEQUENCE, None)
+        self.next_sequence: int = status["next_sequence"]
+        self._generation: int = status["generation"]
+
+    def write(self, rows: Rows, level: Level = "replicated") -> Ack:
+        """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
+
+        If this raises an error whose outcome is "unknown", call `settle` before anything else.
+        """
+        if self._uncertain:
+            raise RuntimeError("The last write's outcome is unknown; call settle() first")
+        if len(self._held) >= _REMEMBERED_BATCHES - 1:
+            self.flush()
+        batch = _Batch(self.next_sequence, *encode_rows(rows))
+        try:
+            ack = self._send_after_held(batch, level)
+        except BaseException as error:
+            if isinstance(error, TidewaterError) and error.outcome == "written" and error.level != "accepted":
+                self._note_written(batch, None)
+            elif batch.may_be_written:
+                self._uncertain = batch
+                if isinstance(error, TidewaterError):
+                    error.outcome = "unknown"
+            elif isinstance(error, TidewaterError):
+                error.outcome = "not_written"
+            raise
+        self._note_written(batch, ack.token if ack.level == "accepted" else None)
+        return ack
+
+    def settle(self) -> Ack | None:
+        """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if it is not there."""
+        batch = self._uncertain
+        if batch is None:
+            return None
+        self.flush()
+        status = self._status(batch.sequence, self._generation)
+        self._uncertain = None
+        if status["state"] == "written":
+            self._note_written(batch, None)
+            return Ack(status["level"], status["token"], batch.sequence)
+        self._generation += 1
+        return None
+
+    def flush(self) -> None:
+        """Returns once every accepted batch is replicated."""
+        if not self._held:
+            return
+        try:
+            self._transport.call("/v1/wait", self._timeout, {"tokens": [token for _, token in self._held], "stage": "replicated"})
+        except TidewaterError as error:
+            if error.code != "POSITION_LOST":
+                raise
+            for batch, _ in self._held:
+                self._send(batch, "replicated")
+        self._held.clear()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+        self.flush()
+
+    def _note_written(self, batch: _Batch, accepted_token: str | None) -> None:
+        self.next_sequence = batch.sequence + 1
+        if accepted_token:
+            self._held.append((batch, accepted_token))
+        else:
+            self._held.clear()  # A replicated batch proves all those before it.
+
+    def _send_after_held(self, batch: _Batch, level: Level) -> Ack:
+        try:
+            return self._send(batch, level)
+        except TidewaterError as error:
+            if error.code != "SEQUENCE_GAP" or not self._held:
+                raise
+        self.flush()
+        return self._send(batch, level)
+
+    def _send(self, batch: _Batch, level: Level) -> Ack:
+        query = {"producer": self._id, "sequence": batch.sequence, "generation": self._generation, "level": level, "table_id": self._table_id}
+
+        def attempt(seconds_left: float) -> Ack:
+            before, batch.may_be_written = batch.may_be_written, True
+            try:
+                answer = self._transport.send(f"{self._path}/rows", attempt_seconds(seconds_left), batch.body, batch.content_type, query)
+            except TidewaterError as error:
+                batch.may_be_written = before or error.outcome != "not_written"
+                raise
+            ack = json.loads(answer.data)
+            return Ack(ack["level"], ack["token"], batch.sequence)
+
+        return retry(attempt, self._timeout)
+
+    def _status(self, sequence: int, generation: int | None) -> Any:
+        body = {"producer": self._id, "sequence": sequence, "generation": generation, "table_id": self._table_id}
+        return self._transport.call(f"{self._path}/status", self._timeout, body)

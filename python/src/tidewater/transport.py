@@ -1,0 +1,92 @@
+"""HTTP calls that move on to another node and obey retry hints."""
+
+import json
+import random
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, TypeVar
+from urllib.parse import urlencode
+
+import urllib3
+
+from tidewater.encoding import to_json
+from tidewater.errors import TidewaterError
+
+T = TypeVar("T")
+
+# Past a call's own timeout, how long a node is given to say what became of it.
+_ANSWER_GRACE_SECONDS = 2.0
+# A call that is safe to repeat gives up on one node after this long, in case that node is paused.
+_ATTEMPT_SECONDS = 5.0
+
+
+class Transport:
+    def __init__(self, urls: Sequence[str], key: str | None) -> None:
+        self._urls = [url.rstrip("/") for url in urls]
+        self._current = 0
+        self._headers = {"Authorization": f"Bearer {key}"} if key else {}
+        self._pool = urllib3.PoolManager(maxsize=8, retries=False)
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def send(
+        self,
+        path: str,
+        seconds: float,
+        body: bytes | None = None,
+        content_type: str = "application/json",
+        query: Mapping[str, object] | None = None,
+    ) -> urllib3.BaseHTTPResponse:
+        """Makes one attempt."""
+        base = self._urls[self._current]
+        try:
+            response = self._pool.request(
+                "GET" if body is None else "POST",
+                f"{base}{path}?{urlencode({**(query or {}), 'timeout_ms': max(1, round(seconds * 1000))})}",
+                body=body,
+                headers={**self._headers, "Content-Type": content_type},
+                timeout=urllib3.Timeout(connect=2.0, read=seconds + _ANSWER_GRACE_SECONDS),
+            )
+        except urllib3.exceptions.HTTPError as error:
+            self._move_on()
+            outcome = "not_written" if isinstance(error, urllib3.exceptions.ConnectTimeoutError) else "unknown"
+            raise TidewaterError("UNAVAILABLE", f"No whole answer from {base}: {error}", outcome=outcome) from error
+        if response.status == 200:
+            return response
+        if response.status >= 500:
+            self._move_on()
+        if response.headers.get("Content-Type") != "application/json":
+            raise TidewaterError("UNAVAILABLE", f"{base} answered with status {response.status}", outcome="unknown")
+        raise TidewaterError(**json.loads(response.data)["error"])
+
+    def call(self, path: str, seconds: float, body: Mapping[str, object] | None = None) -> Any:
+        """Makes a JSON call that is safe to repeat, until it succeeds or the time is up."""
+        encoded = None if body is None else to_json(body)
+        return json.loads(retry(lambda left: self.send(path, attempt_seconds(left), encoded), seconds).data)
+
+    def _move_on(self) -> None:
+        self._current = (self._current + 1) % len(self._urls)
+
+
+def attempt_seconds(seconds_left: float) -> float:
+    return min(seconds_left, _ATTEMPT_SECONDS)
+
+
+def retry(
+    attempt: Callable[[float], T],
+    seconds: float,
+    is_safe: Callable[[TidewaterError], bool] = lambda _: True,
+) -> T:
+    """Calls `attempt` with the seconds that are left, for as long as it fails in a way that may pass."""
+    deadline = time.monotonic() + seconds
+    backoff = 0.02
+    while True:
+        try:
+            return attempt(deadline - time.monotonic())
+        except TidewaterError as error:
+            pause = error.retry_after_ms / 1000 if error.retry_after_ms else backoff * random.uniform(0.5, 1.5)
+            if not error.is_transient or not is_safe(error) or time.monotonic() + pause >= deadline:
+                raise
+        time.sleep(pause)
+        backoff = min(backoff * 2, 1.0)
