@@ -41,7 +41,9 @@ class Result:
 class Client:
     """A cluster, by the HTTP addresses of one or more of its nodes. Threads may share it. Timeouts are in seconds."""
 
-    def __init__(self, urls: str | Sequence[str] = "http://127.0.0.1:7401", *, key: str | None = None, timeout: float = 30) -> None:
+    def __init__(
+        self, urls: str | Sequence[str] = "http://127.0.0.1:7401", *, key: str | None = None, timeout: float = 30
+    ) -> None:
         self._transport = Transport([urls] if isinstance(urls, str) else urls, key)
         self._timeout = timeout
 
@@ -49,9 +51,27 @@ class Client:
         """Opens a producer. A table remembers every ID for good, so give a job that runs often an ID of its own."""
         return Producer(self._transport, _path(table), producer_id or f"python-{uuid.uuid4()}", self._timeout)
 
-    def query(self, sql: str, params: Sequence[object] = (), *, after: Tokens = (), at: Tokens = (), stale_ok: bool = False, timeout: float | None = None) -> Result:
+    def query(
+        self,
+        sql: str,
+        params: Sequence[object] = (),
+        *,
+        after: Tokens = (),
+        at: Tokens = (),
+        stale_ok: bool = False,
+        timeout: float | None = None,
+    ) -> Result:
         """Runs one statement. It is not repeated once it may have taken effect, since it could be an INSERT."""
-        body = to_json({"sql": sql, "params": params, "after": _texts(after), "at": _texts(at), "stale_ok": stale_ok, "format": "arrow"})
+        body = to_json(
+            {
+                "sql": sql,
+                "params": params,
+                "after": _texts(after),
+                "at": _texts(at),
+                "stale_ok": stale_ok,
+                "format": "arrow",
+            }
+        )
         response = retry(
             lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body),
             timeout or self._timeout,
@@ -80,7 +100,9 @@ class Client:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
         self.close()
 
 
@@ -89,4 +111,7 @@ def _path(table: str) -> str:
 
 
 def _texts(tokens: Tokens) -> list[str]:
-    return [token.token if isinstance(token, Ack) else token for token in ([tokens] if isinstance(tokens, str | Ack) else tokens)]
+    return [
+        token.token if isinstance(token, Ack) else token
+        for token in ([tokens] if isinstance(tokens, str | Ack) else tokens)
+    ]

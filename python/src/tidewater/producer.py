@@ -97,7 +97,9 @@ class Producer:
         if not self._held:
             return
         try:
-            self._transport.call("/v1/wait", self._timeout, {"tokens": [token for _, token in self._held], "stage": "replicated"})
+            self._transport.call(
+                "/v1/wait", self._timeout, {"tokens": [token for _, token in self._held], "stage": "replicated"}
+            )
         except TidewaterError as error:
             if error.code != "POSITION_LOST":
                 raise
@@ -108,7 +110,9 @@ class Producer:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None) -> None:
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
         self.flush()
 
     def _note_written(self, batch: _Batch, accepted_token: str | None) -> None:
@@ -128,12 +132,20 @@ class Producer:
         return self._send(batch, level)
 
     def _send(self, batch: _Batch, level: Level) -> Ack:
-        query = {"producer": self._id, "sequence": batch.sequence, "generation": self._generation, "level": level, "table_id": self._table_id}
+        query = {
+            "producer": self._id,
+            "sequence": batch.sequence,
+            "generation": self._generation,
+            "level": level,
+            "table_id": self._table_id,
+        }
 
         def attempt(seconds_left: float) -> Ack:
             before, batch.may_be_written = batch.may_be_written, True
             try:
-                answer = self._transport.send(f"{self._path}/rows", attempt_seconds(seconds_left), batch.body, batch.content_type, query)
+                answer = self._transport.send(
+                    f"{self._path}/rows", attempt_seconds(seconds_left), batch.body, batch.content_type, query
+                )
             except TidewaterError as error:
                 batch.may_be_written = before or error.outcome != "not_written"
                 raise

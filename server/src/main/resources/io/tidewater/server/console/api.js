@@ -24,7 +24,9 @@ export function useKey(key) {
 }
 
 function keepDigits(_name, value, context) {
-  return typeof value === "number" && context?.source && context.source !== String(value) ? new ExactNumber(context.source) : value;
+  return typeof value === "number" && context?.source && context.source !== String(value)
+    ? new ExactNumber(context.source)
+    : value;
 }
 
 /** Resolves to the answer. A refusal becomes an Error with the node's `code`. */

@@ -30,9 +30,12 @@ function scale(values, from, to) {
 function lines(rows, series, y, place) {
   const sorted = rows.filter((row) => Number.isFinite(place(row))).sort((one, other) => place(one) - place(other));
   const x = scale(sorted.map(place), LEFT, WIDTH - 4);
-  const label = (row, anchor) => shape("text", { x: x.at(place(row)), y: HEIGHT - 4, "text-anchor": anchor }, String(row[0]));
+  const label = (row, anchor) =>
+    shape("text", { x: x.at(place(row)), y: HEIGHT - 4, "text-anchor": anchor }, String(row[0]));
   const paths = series.map((column, index) => {
-    const points = sorted.filter((row) => isNumber(row[column])).map((row) => `${x.at(place(row))},${y.at(row[column])}`);
+    const points = sorted
+      .filter((row) => isNumber(row[column]))
+      .map((row) => `${x.at(place(row))},${y.at(row[column])}`);
     return shape("polyline", { points: points.join(" "), fill: "none", stroke: COLOURS[index], "stroke-width": 2 });
   });
   return sorted.length ? [...paths, label(sorted[0], "start"), label(sorted.at(-1), "end")] : [];
@@ -42,18 +45,30 @@ function bars(rows, series, y) {
   const slot = (WIDTH - LEFT) / rows.length;
   const width = (slot * 0.8) / series.length;
   return rows.flatMap((row, place) => [
-    shape("text", { x: LEFT + slot * (place + 0.5), y: HEIGHT - 4, "text-anchor": "middle" }, String(row[0]).slice(0, slot / 7)),
+    shape(
+      "text",
+      { x: LEFT + slot * (place + 0.5), y: HEIGHT - 4, "text-anchor": "middle" },
+      String(row[0]).slice(0, slot / 7),
+    ),
     ...series.map((column, index) => {
       const top = y.at(isNumber(row[column]) ? row[column] : 0);
       const x = LEFT + slot * (place + 0.1) + width * index;
-      return shape("rect", { x, y: Math.min(top, y.at(0)), width, height: Math.abs(y.at(0) - top), fill: COLOURS[index] });
+      return shape("rect", {
+        x,
+        y: Math.min(top, y.at(0)),
+        width,
+        height: Math.abs(y.at(0) - top),
+        fill: COLOURS[index],
+      });
     }),
   ]);
 }
 
 /** Returns no element if the result does not suit a chart. */
 export function chart(columns, rows) {
-  const series = [...columns.keys()].filter((column) => column > 0 && rows.some((row) => isNumber(row[column]))).slice(0, COLOURS.length);
+  const series = [...columns.keys()]
+    .filter((column) => column > 0 && rows.some((row) => isNumber(row[column])))
+    .slice(0, COLOURS.length);
   const overTime = /^(DATE|TIMESTAMP)/.test(columns[0]?.type);
   const asLines = overTime || (rows.length > MAX_BARS && isNumber(rows[0][0]));
   if (rows.length < 2 || rows.length > (asLines ? MAX_POINTS : MAX_BARS) || !series.length) {
@@ -69,6 +84,16 @@ export function chart(columns, rows) {
     shape("rect", { x: LEFT + 180 * index, y: 2, width: 10, height: 10, fill: COLOURS[index] }),
     shape("text", { x: LEFT + 180 * index + 15, y: 11 }, columns[column].name),
   ]);
-  const marks = asLines ? lines(rows, series, y, (row) => (overTime ? Date.parse(row[0]) : Number(row[0] ?? Number.NaN))) : bars(rows, series, y);
-  return [shape("svg", { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Chart of the result" }, ...grid, ...legend, ...marks)];
+  const marks = asLines
+    ? lines(rows, series, y, (row) => (overTime ? Date.parse(row[0]) : Number(row[0] ?? Number.NaN)))
+    : bars(rows, series, y);
+  return [
+    shape(
+      "svg",
+      { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Chart of the result" },
+      ...grid,
+      ...legend,
+      ...marks,
+    ),
+  ];
 }

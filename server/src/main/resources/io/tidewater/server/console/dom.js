@@ -18,7 +18,13 @@ function cell(value) {
   if (isNumber(value)) {
     return element("td", "number", String(value));
   }
-  return element("td", "", typeof value === "object" ? JSON.stringify(value, (_, inner) => (isNumber(inner) ? Number(inner) : inner)) : String(value));
+  return element(
+    "td",
+    "",
+    typeof value === "object"
+      ? JSON.stringify(value, (_, inner) => (isNumber(inner) ? Number(inner) : inner))
+      : String(value),
+  );
 }
 
 export function table(names, rows) {

@@ -15,9 +15,16 @@ function show(answer, millis) {
   }
   const { columns, rows } = answer;
   const shown = rows.length > MAX_SHOWN_ROWS ? ` (the first ${MAX_SHOWN_ROWS} are shown)` : "";
-  byId("query-status").textContent = columns.length ? `${rows.length} ${rows.length === 1 ? "row" : "rows"} in ${duration(millis)}${shown}` : `Done in ${duration(millis)}`;
+  byId("query-status").textContent = columns.length
+    ? `${rows.length} ${rows.length === 1 ? "row" : "rows"} in ${duration(millis)}${shown}`
+    : `Done in ${duration(millis)}`;
   byId("chart").append(...chart(columns, rows));
-  byId("result").append(table(columns.map((column) => column.name), rows.slice(0, MAX_SHOWN_ROWS)));
+  byId("result").append(
+    table(
+      columns.map((column) => column.name),
+      rows.slice(0, MAX_SHOWN_ROWS),
+    ),
+  );
 }
 
 export async function runQuery() {

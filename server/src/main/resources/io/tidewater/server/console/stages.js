@@ -25,7 +25,10 @@ export function drawLegend() {
 function lagMap(lags) {
   const across = Math.ceil(Math.sqrt(lags.length * 1.6));
   const size = Math.floor(MAP_WIDTH / across);
-  const canvas = Object.assign(element("canvas", ""), { width: across * size, height: Math.ceil(lags.length / across) * size });
+  const canvas = Object.assign(element("canvas", ""), {
+    width: across * size,
+    height: Math.ceil(lags.length / across) * size,
+  });
   const pen = canvas.getContext("2d");
   const side = size - Math.floor(size / 8);
   lags.forEach((lag, partition) => {
@@ -53,7 +56,9 @@ function rank(stage) {
 }
 
 export async function refreshStages() {
-  const names = (await select("SELECT DISTINCT table_name FROM system.partitions ORDER BY 1")).map((row) => row.table_name);
+  const names = (await select("SELECT DISTINCT table_name FROM system.partitions ORDER BY 1")).map(
+    (row) => row.table_name,
+  );
   const chooser = byId("table");
   if (names.join("\n") !== [...chooser.options].map((option) => option.value).join("\n")) {
     const chosen = chooser.value;
@@ -74,6 +79,10 @@ export async function refreshStages() {
   stages.sort((one, other) => rank(one.stage) - rank(other.stage));
   byId("stages").replaceChildren(...stages.map(stageCard));
   byId("behind").replaceChildren(
-    ...stages.filter(({ late }) => late > 0).map(({ stage, late, worst, reason }) => element("li", "", `${stage}: ${late} behind, worst is partition ${worst}: ${reason}`)),
+    ...stages
+      .filter(({ late }) => late > 0)
+      .map(({ stage, late, worst, reason }) =>
+        element("li", "", `${stage}: ${late} behind, worst is partition ${worst}: ${reason}`),
+      ),
   );
 }

@@ -1,0 +1,17 @@
+# The tools that bin/test needs besides a JDK: outside clients, formatters, linters and the type checker.
+channels:
+  - conda-forge
+dependencies:
+  - python=3.13
+  - biome=2.4
+  - hatchling
+  - mypy
+  - pandas
+  - psycopg
+  - pyarrow
+  - pyiceberg=0.11
+  - pytest
+  - ruff
+  - selenium
+  - shellcheck
+  - urllib3

@@ -1,0 +1,100 @@
+import pandas
+import pyarrow
+import pytest
+from samples import COLUMNS, EMPTY, FULL
+
+from tidewater import Client, TidewaterError
+
+
+def test_every_type_reads_back_from_both_tiers(client, table):
+    client.query(f"CREATE TABLE {table} ({COLUMNS})")
+    expected = [EMPTY, {**FULL, "ref": str(FULL["ref"])}]
+
+    ack = client.producer(table).write([FULL, {"id": 1}])
+
+    hot = client.query(f"SELECT * FROM {table} ORDER BY id", after=ack)
+    assert hot.to_dicts() == expected
+    client.wait(ack, "durable")
+    assert client.query(f"SELECT * FROM {table} ORDER BY id", at=hot.cut).to_dicts() == expected
+    client.producer(table).write(hot.arrow)
+    assert client.query(f"SELECT DISTINCT * FROM {table} ORDER BY id").to_dicts() == expected
+
+
+def test_a_data_frame_keeps_its_values_and_gaps(client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT, ts TIMESTAMP, kind TEXT, volts REAL)")
+    frame = pandas.DataFrame(
+        {
+            "ID": [1, None, 3],
+            "ts": pandas.to_datetime(["2027-01-05 10:00:00", None, "2027-01-06 00:00:01"]),
+            "kind": pandas.Categorical(["a", "b", None]),
+            "volts": [230.5, None, 229.0],
+        }
+    )
+
+    ack = client.producer(table).write(frame)
+
+    result = client.query(f"SELECT id, ts::TEXT AS ts, kind, volts FROM {table} ORDER BY _position", after=ack)
+    assert [tuple(row.values()) for row in result.to_dicts()] == [
+        (1, "2027-01-05 10:00:00", "a", 230.5),
+        (None, None, "b", None),
+        (3, "2027-01-06 00:00:01", None, 229.0),
+    ]
+    assert result.to_pandas()["volts"].sum() == 459.5
+
+
+def test_a_bad_row_refuses_its_batch_and_frees_its_sequence(client, table):
+    client.query(f"CREATE TABLE {table} (id INTEGER)")
+    producer = client.producer(table)
+
+    with pytest.raises(TidewaterError, match="Row 2, column id") as refused:
+        producer.write(pyarrow.table({"id": [1, 2**40]}))
+
+    assert (refused.value.code, refused.value.outcome) == ("INVALID_ROW", "not_written")
+    assert producer.write([{"id": 7}]).sequence == 0
+    assert client.query(f"SELECT id FROM {table} WHERE id > $1", [0]).to_dicts() == [{"id": 7}]
+
+
+def test_a_new_process_goes_on_where_the_old_one_stopped_and_fences_it(client, table):
+    client.query(f"CREATE TABLE {table} (id INTEGER)")
+    old = client.producer(table, "job")
+    old.write([{"id": 1}])
+
+    new = client.producer(table, "job")
+
+    assert new.next_sequence == 1
+    with pytest.raises(TidewaterError, match="FENCED"):
+        old.write([{"id": 2}])
+    new.write([{"id": 3}])
+    assert client.query(f"SELECT list(id ORDER BY id) AS ids FROM {table}").to_dicts() == [{"ids": "[1,3]"}]
+
+
+@pytest.mark.parametrize("level", ["accepted", "replicated"])
+def test_writes_through_a_crash_of_their_leader_arrive_once(cluster, client, table, level):
+    client.query(f"CREATE TABLE {table} (id INTEGER) WITH (partitions = 1)")
+    (placement,) = client.query("SELECT leader FROM system.partitions WHERE table_name = $1", [table]).to_dicts()
+
+    with client.producer(table) as producer:
+        for number in range(300):
+            producer.write([{"id": number}], level)
+            if number == 150:
+                cluster.kill(placement["leader"])
+
+    assert client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist() == list(range(300))
+    cluster.restore()
+
+
+def test_a_durable_write_that_times_out_is_never_doubled(cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id INTEGER)")
+    client.producer(table).write([{"id": 0}], "durable")
+    with Client(cluster.urls, timeout=3) as impatient:
+        producer = impatient.producer(table)
+        cluster.set_store_faults(latency_ms=4000)
+        try:
+            with pytest.raises(TidewaterError) as failed:
+                producer.write([{"id": 1}], "durable")
+        finally:
+            cluster.set_store_faults()
+        if failed.value.outcome != "written" and not producer.settle():
+            producer.write([{"id": 1}])
+
+    assert client.query(f"SELECT count(*) AS n FROM {table} WHERE id = 1").to_dicts() == [{"n": 1}]

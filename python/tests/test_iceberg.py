@@ -1,0 +1,85 @@
+"""An outside Iceberg reader sees exactly the durable rows."""
+
+import pytest
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import NoSuchTableError
+from samples import COLUMNS, EMPTY, FULL
+
+
+@pytest.fixture
+def catalog(cluster) -> RestCatalog:
+    store = cluster.record["store"]
+    return RestCatalog(
+        "tidewater",
+        uri=f"{cluster.urls[1]}/iceberg",
+        **{
+            "s3.endpoint": store["url"],
+            "s3.region": "us-east-1",
+            "s3.access-key-id": store["access_key"],
+            "s3.secret-access-key": store["secret_key"],
+        },
+    )
+
+
+def test_every_type_reads_back(client, catalog, table):
+    client.query(f"CREATE TABLE {table} ({COLUMNS}) WITH (time = 'ts', key = 'id')")
+    assert catalog.load_table(f"default.{table}").scan().to_arrow().num_rows == 0
+
+    client.producer(table).write([FULL, {"id": 1}], "durable")
+
+    assert ("default", table) in catalog.list_tables("default")
+    rows = catalog.load_table(f"default.{table}").scan(selected_fields=tuple(FULL)).to_arrow().to_pylist()
+    assert sorted(rows, key=lambda row: row["id"]) == [EMPTY, FULL]
+
+
+def test_each_snapshot_holds_exactly_the_rows_up_to_a_durable_watermark(client, catalog, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT, ts TIMESTAMP) WITH (partitions = 8, time = 'ts', key = 'id')")
+    producers = [client.producer(table, f"p{number}") for number in range(6)]
+    written = 0
+    for round_number in range(30):
+        for producer in producers:
+            ack = producer.write(
+                [{"id": written + offset, "ts": f"2027-01-0{1 + offset % 3}T10:00:00"} for offset in range(10)]
+            )
+            written += 10
+        client.wait(ack, "durable")
+        if round_number % 5:
+            continue
+        before = client.watermarks(table)["durable"]
+        outside = catalog.load_table(f"default.{table}").scan().to_arrow().to_pylist()
+        after = client.watermarks(table)["durable"]
+
+        seen = sorted((row["_partition"], row["_position"], row["id"]) for row in outside)
+        ends = {partition: position for partition, position, _ in seen}
+        sql = f"SELECT _partition, _position, id FROM {table} ORDER BY 1, 2"
+        everything = [tuple(row.values()) for row in client.query(sql).to_dicts()]
+        assert seen == [row for row in everything if row[1] <= ends.get(row[0], 0)]
+        assert {tuple(row.values()) for row in client.query(sql, at=before["token"]).to_dicts()} <= set(seen)
+        if before == after:
+            assert len(seen) == client.query(sql, at=after["token"]).arrow.num_rows
+
+
+def test_columns_follow_their_field_ids(client, catalog, table):
+    client.query(f"CREATE TABLE {table} (id INTEGER, old TEXT, gone TEXT)")
+    client.producer(table).write([{"id": 1, "old": "a", "gone": "x"}], "durable")
+    for change in (
+        "RENAME COLUMN old TO new",
+        "DROP COLUMN gone",
+        "ADD COLUMN gone INTEGER",
+        "ALTER COLUMN id TYPE BIGINT",
+    ):
+        client.query(f"ALTER TABLE {table} {change}")
+    client.producer(table).write([{"id": 2**40, "new": "b", "gone": 5}], "durable")
+
+    rows = catalog.load_table(f"default.{table}").scan(selected_fields=("id", "new", "gone")).to_arrow().sort_by("id")
+
+    assert rows.to_pylist() == [{"id": 1, "new": "a", "gone": None}, {"id": 2**40, "new": "b", "gone": 5}]
+
+
+def test_the_catalog_is_read_only_and_names_what_is_missing(client, catalog, table):
+    with pytest.raises(NoSuchTableError):
+        catalog.load_table("default.missing")
+    client.query(f"CREATE TABLE {table} (id INTEGER)")
+    with pytest.raises(NotImplementedError):
+        catalog.drop_table(f"default.{table}")
+    assert catalog.table_exists(f"default.{table}")
