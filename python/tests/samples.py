@@ -4,8 +4,8 @@ import datetime as dt
 import uuid
 from decimal import Decimal
 
-COLUMNS = """id BIGINT NOT NULL, flag BOOLEAN, small INTEGER, single REAL, wide DOUBLE, price DECIMAL(9,2), sum DECIMAL(15,3),
-    huge DECIMAL(38,10), day DATE, ts TIMESTAMP, moment TIMESTAMPTZ, note TEXT, raw BLOB, ref UUID"""
+COLUMNS = """id BIGINT NOT NULL, flag BOOLEAN, small INTEGER, single REAL, wide DOUBLE, price DECIMAL(9,2),
+    sum DECIMAL(15,3), huge DECIMAL(38,10), day DATE, ts TIMESTAMP, moment TIMESTAMPTZ, note TEXT, raw BLOB, ref UUID"""
 
 FULL = {
     "id": 2**63 - 1,
