@@ -58,7 +58,7 @@ public final class LakePart implements AutoCloseable {
         LakeSettings settings = LakeSettings.of(node.settings());
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
-        this.versions = new NodeCatalog(new TableStore(store), tasks, settings.manifestCacheBytes());
+        this.versions = new NodeCatalog(new TableStore(store), cache, tasks, settings.manifestCacheBytes());
         this.sealWriter = new SealWriter(node, parquet, uploader);
         this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks);
         this.roles =

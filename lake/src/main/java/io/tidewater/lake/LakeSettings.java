@@ -36,7 +36,7 @@ public record LakeSettings(
             Setting.flag("compaction.enabled", true, "Whether small files are merged into large, ordered ones.");
     private static final Setting<Integer> FAN_IN = Setting.count(
             "compaction.fan_in",
-            6,
+            8,
             "How many recent files of like size are merged at once, from 3 to 32."
                     + " More costs less CPU and leaves queries more files to open.");
     private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(

@@ -49,16 +49,20 @@ public final class Follower implements AutoCloseable {
     }
 
     public static void serve(Peers peers, NodeCatalog catalog) {
-        peers.serve(
-                WATCH,
-                (watch, _) -> catalog.whenPast(watch.tableId(), watch.knownVersion(), HOLD_MILLIS)
-                        .thenApply(_ -> {
-                            KnownVersion known = catalog.newest(watch.tableId());
-                            return new Answer(
-                                    known != null && known.version() > watch.knownVersion()
-                                            ? known.newsSince(watch.knownVersion())
-                                            : null);
-                        }));
+        peers.serve(WATCH, (watch, _) -> answer(watch, catalog));
+    }
+
+    private static CompletableFuture<Answer> answer(Watch watch, NodeCatalog catalog) {
+        // A child can be ahead if it heard a deposed committer's last commit, which nobody would announce again.
+        catalog.catchUp(watch.tableId(), watch.knownVersion());
+        return catalog.whenPast(watch.tableId(), watch.knownVersion(), HOLD_MILLIS)
+                .thenApply(_ -> {
+                    KnownVersion known = catalog.newest(watch.tableId());
+                    return new Answer(
+                            known != null && known.version() > watch.knownVersion()
+                                    ? known.newsSince(watch.knownVersion())
+                                    : null);
+                });
     }
 
     public void update(ClusterState state) {

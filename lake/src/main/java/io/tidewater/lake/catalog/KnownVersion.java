@@ -4,8 +4,11 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
+import io.tidewater.spi.lake.DataFile;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +91,26 @@ public final class KnownVersion {
         return root.manifests().stream()
                 .filter(ref -> ref.files() <= RESIDENT_FILES && !resident.containsKey(ref.key()))
                 .toList();
+    }
+
+    /** The recent files that an older version had and this one lacks, as far as memory shows. */
+    List<DataFile> replacedSince(KnownVersion older) {
+        Map<String, DataFile> gone = new HashMap<>();
+        older.resident.forEach((key, entries) -> {
+            if (!resident.containsKey(key)) {
+                entries.forEach(entry -> gone.put(entry.key(), entry.file()));
+            }
+        });
+        for (ManifestRef ref : root.manifests()) {
+            if (!gone.isEmpty() && Keys.version(ref.key()) > older.version()) {
+                List<FileEntry> entries = inMemory(ref);
+                if (entries == null) {
+                    return List.of();
+                }
+                entries.forEach(entry -> gone.remove(entry.key()));
+            }
+        }
+        return List.copyOf(gone.values());
     }
 
     /** What a node that knows an older version needs to make this one. */

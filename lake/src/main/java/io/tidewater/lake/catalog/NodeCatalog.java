@@ -8,12 +8,15 @@ import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.objects.FileCache;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCatalog {
     private static final long LOAD_TIMEOUT_MILLIS = 30_000;
     private static final long RETRY_MILLIS = 100;
+
+    /** Copies of replaced files stay cached this long, for the queries that are already running. */
+    private static final long UNCACHE_MILLIS = 10_000;
 
     /** Asks which versions a node may read, and makes it promise to take up no other below {@code horizon}. */
     public record PinQuery(long tableId, long horizon) {
@@ -35,12 +41,14 @@ public final class NodeCatalog {
             Method.of(303, "lake.pins", Method.Lane.CONTROL, PinQuery.class, PinReport.class);
 
     private final TableStore store;
+    private final FileCache files;
     private final Tasks tasks;
     private final ManifestCache cache;
     private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    public NodeCatalog(TableStore store, Tasks tasks, long cacheBytes) {
+    public NodeCatalog(TableStore store, FileCache files, Tasks tasks, long cacheBytes) {
+        this.files = files;
         this.store = store;
         this.tasks = tasks;
         this.cache = new ManifestCache(store, cacheBytes);
@@ -88,6 +96,14 @@ public final class NodeCatalog {
         return head.isPresent() && follow(tableId, head.get().pointer(), deadline) != null;
     }
 
+    /** Reads a table's pointer in the background, if this node knows a version older than the given one. */
+    void catchUp(long tableId, long version) {
+        KnownVersion known = newest(tableId);
+        if (known != null && known.version() < version) {
+            tasks.supply(() -> refresh(tableId, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
+        }
+    }
+
     /** The version that a pointer names or a later one, or null if the pointer is too old to use. */
     public @Nullable KnownVersion follow(long tableId, Pointer pointer, Deadline deadline) {
         if (pointer.dropped()) {
@@ -105,6 +121,7 @@ public final class NodeCatalog {
     /** Takes a committed version, with whichever of its manifests the caller has at hand. */
     public void adopt(Root root, Map<String, List<FileEntry>> parsed) {
         long tableId = root.table().id();
+        KnownVersion previous = newest(tableId);
         KnownVersion adopted = table(tableId).adopt(root, parsed, cache);
         if (adopted == null) {
             return;
@@ -113,6 +130,11 @@ public final class NodeCatalog {
             tasks.supply(() -> adopted.entries(ref, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
         }
         listeners.forEach(listener -> listener.accept(tableId));
+        List<DataFile> replaced = previous == null ? List.of() : adopted.replacedSince(previous);
+        if (!replaced.isEmpty()) {
+            CompletableFuture.delayedExecutor(UNCACHE_MILLIS, TimeUnit.MILLISECONDS, tasks)
+                    .execute(() -> replaced.forEach(file -> files.forget(file.key(), file.sizeBytes())));
+        }
     }
 
     public PinReport report(PinQuery query) {

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class TableStore {
     private static final long RETRY_MILLIS = 50;
 
+    /** A conditional PUT that has had no answer for this long is read back. */
+    private static final long FIRST_PATIENCE_MILLIS = 500;
+
+    private static final long MAX_PATIENCE_MILLIS = 16_000;
+
     /** A pointer as it was read or written. */
     public record Head(Pointer pointer, String etag) {}
 
@@ -45,9 +50,14 @@ public final class TableStore {
      */
     public Head swap(long tableId, @Nullable Head expected, Pointer next, Deadline deadline) {
         byte[] bytes = next.toBytes();
-        while (true) {
-            Optional<String> etag =
-                    store.putIf(Keys.pointer(tableId), bytes, expected == null ? null : expected.etag(), deadline);
+        for (long patienceMillis = FIRST_PATIENCE_MILLIS;
+                ;
+                patienceMillis = Math.min(2 * patienceMillis, MAX_PATIENCE_MILLIS)) {
+            Optional<String> etag = store.putIf(
+                    Keys.pointer(tableId),
+                    bytes,
+                    expected == null ? null : expected.etag(),
+                    deadline.atMostMillis(patienceMillis));
             if (etag.isPresent()) {
                 return new Head(next, etag.get());
             }

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableWriter {
     /** For a writer that is not the committer. It leaves the pointer's term as it is. */
-    static final long NO_TERM = -1;
+    public static final long NO_TERM = -1;
+
+    private static final long RETRY_MILLIS = 10;
 
     /**
      * @param version a committed version that holds the changes taken, and against which the others were refused
@@ -79,6 +81,7 @@ public final class TableWriter {
             requireStanding(head.pointer());
             KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
             if (base == null || base.version() != head.pointer().commit().version()) {
+                Tasks.backOff(RETRY_MILLIS);
                 return null;
             }
             plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);

@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * under a backfill wait for many more. A group that has gone quiet is tidied up at a small, fixed rate of work.
  */
 public final class MergePolicy {
-    private static final int OLD_DAY_FAN_IN = 24;
+    private static final int OLD_DAY_FAN_IN = 100;
     private static final int MAX_INPUTS = 256;
 
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
@@ -84,7 +84,7 @@ public final class MergePolicy {
                     : new Activity(sourceVersion, nowMillis);
             seen.put(day, now);
             boolean recent = day == FileEntry.UNSPLIT || day == newestDay || day == today;
-            int fanIn = recent ? settings.fanIn() : Math.max(settings.fanIn(), OLD_DAY_FAN_IN);
+            int fanIn = recent ? settings.fanIn() : OLD_DAY_FAN_IN;
             planGroup(root, group, fanIn, nowMillis - now.sinceMillis(), jobs);
         });
         activity = seen;
@@ -125,10 +125,16 @@ public final class MergePolicy {
                 return count > 2 ? count - 1 : 0;
             }
             boolean grows = count >= fanIn && totalRows >= (fanIn - 1) * rows;
+            // The result is settled even if ordering halves it, so waiting for more would save no rewrite.
+            boolean settles = count > 1 && bytes >= 2 * settings.settledBytes();
+            // Tidying takes all files of like size at once, rather than pair by pair as its allowance grows.
+            boolean endsTier =
+                    count == ascending.size() || ascending.get(count).file().rowCount() > 2 * totalRows;
             boolean tidies = quietMillis >= QUIET_MILLIS
+                    && endsTier
                     && 2 * totalRows >= 3 * rows
                     && totalRows - count * TINY_ROWS <= quietMillis * QUIET_ROWS_PER_MILLI;
-            if (grows || tidies) {
+            if (grows || settles || tidies) {
                 due = count;
             }
         }

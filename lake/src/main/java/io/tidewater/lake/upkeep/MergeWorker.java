@@ -65,7 +65,7 @@ public final class MergeWorker implements AutoCloseable {
             Uploader uploader,
             LakeSettings settings,
             Tasks tasks) {
-        this.cache = cache;
+        this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.parquet = parquet;
         this.uploader = uploader;
         this.targetFileBytes = settings.targetFileBytes();

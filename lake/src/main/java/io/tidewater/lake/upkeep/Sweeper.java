@@ -11,7 +11,6 @@ import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -28,8 +27,8 @@ import java.util.stream.Stream;
 final class Sweeper implements AutoCloseable {
     private static final int MAX_SUSPECTS = 100_000;
 
-    /** Sweeps of a huge table take at most one part in this many of the time. */
-    private static final int REST_FACTOR = 50;
+    /** Sweeps of a huge table are spaced out, to about one page of a listing a second. */
+    private static final int REST_MILLIS_PER_FILE = 1;
 
     /** A table that has not changed is still swept once in this many intervals, for PUTs that landed very late. */
     private static final int MAX_SKIPPED = 60;
@@ -61,9 +60,9 @@ final class Sweeper implements AutoCloseable {
                 && skipped % MAX_SKIPPED != 0) {
             return intervalMillis;
         }
-        long startMillis = Tasks.nowMillis();
+
         Set<String> unnamed = sweep(version);
-        long elapsedMillis = Tasks.nowMillis() - startMillis;
+
         long condemnBelow = unnamed.stream()
                 .filter(suspects::contains)
                 .mapToLong(key -> Math.min(Keys.version(key) + 1, oldestRunningBasis.getAsLong()))
@@ -77,7 +76,8 @@ final class Sweeper implements AutoCloseable {
         if (condemnBelow > version.root().condemnedBelow()) {
             duty.committer().commit(new Change.Condemn(condemnBelow));
         }
-        return Math.max(intervalMillis, REST_FACTOR * elapsedMillis);
+        return Math.max(
+                intervalMillis, REST_MILLIS_PER_FILE * version.root().snapshot().totalFiles());
     }
 
     /** Adds the condemned objects to the garbage, and returns the others that this version does not name. */

@@ -1,0 +1,109 @@
+package io.tidewater.lake.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.format.CommitId;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Snapshot;
+import io.tidewater.lake.testing.FaultyStore;
+import io.tidewater.lake.testing.LoneTable;
+import io.tidewater.lake.testing.OutsideReader;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CommitPlanTest {
+    private final LoneTable table = new LoneTable(Tables.readings(2), new FaultyStore());
+
+    @AfterEach
+    void stop() {
+        table.close();
+    }
+
+    private static PartitionState records(int partition, long from, long to) {
+        return new PartitionState(partition, new LogMark(from, from), new LogMark(to, to), new long[0], List.of());
+    }
+
+    private static Change.Append append(PartitionState... deltas) {
+        return Tables.append(List.of(deltas), Tables.file(1, 0, 1, 0, 0));
+    }
+
+    @Test
+    void duplicatesGapsAndOverlapsAreRefusedWhole() {
+        TableWriter.Result result = table.commit(
+                append(records(0, 0, 5)),
+                append(records(0, 0, 5)),
+                append(records(0, 6, 7)),
+                append(records(1, 0, 2), records(0, 3, 9)),
+                append(records(0, 5, 8)));
+        assertThat(result.taken()).containsExactly(true, false, false, false, true);
+        assertThat(table.root().boundary()).containsExactly(8, 0);
+        assertThat(table.root().snapshot().totalFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void aRefusalMakesNoVersion() {
+        assertThat(table.commit(append(records(0, 1, 2))).version()).isEqualTo(1);
+    }
+
+    @Test
+    void aCondemnedFileIsRefusedAndALaterOneIsNot() {
+        table.commit(new Change.Condemn(Long.MAX_VALUE));
+        assertThat(table.commit(append(records(0, 0, 5))).taken()).containsExactly(false);
+        table.append(Tables.file(table.root().version(), 0, 1, 0, 0));
+    }
+
+    @Test
+    void aMergeMustKeepEveryRowAndCountsOnce() {
+        List<FileEntry> inputs =
+                List.of(table.append(Tables.file(1, 0, 3, 0, 0)), table.append(Tables.file(1, 0, 4, 0, 0)));
+        TableWriter.Result result = table.commit(
+                merge(inputs, 6),
+                merge(inputs, 8),
+                merge(inputs, 7),
+                merge(inputs, 7),
+                Tables.append(table.root(), Tables.file(1, 0, 1, 0, 0)));
+        assertThat(result.taken()).containsExactly(false, false, true, false, true);
+        assertThat(table.root().snapshot().totalRows()).isEqualTo(8);
+        assertThat(result.retired())
+                .contains(
+                        new Retired(inputs.getFirst().key(), 2),
+                        new Retired(inputs.getLast().key(), 3));
+    }
+
+    private static Change.Replace merge(List<FileEntry> inputs, long rows) {
+        return new Change.Replace(inputs, List.of(new FileEntry(Tables.file(3, 1, rows, 0, 0), 0, 0, 0)));
+    }
+
+    @Test
+    void manifestsAndLandmarksStayFew() {
+        for (int commit = 0; commit < 600; commit++) {
+            table.append(Tables.file(1, 0, 1, 0, 0));
+            assertThat(table.root().manifests()).hasSizeLessThanOrEqualTo(7);
+            assertThat(table.root().landmarks()).hasSizeLessThanOrEqualTo(8);
+        }
+        OutsideReader outside = new OutsideReader(table.store);
+        assertThat(outside.locations(outside.current().newScan())).hasSize(600).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aStableSnapshotStaysForItsRetentionAfterTheTagHasMovedOn() {
+        List<Snapshot> kept = List.of();
+        Map<Long, Long> lastTaggedMinute = new HashMap<>();
+        for (long minute = 1; minute < 500; minute++) {
+            kept = History.keep(kept, new Snapshot(new CommitId(minute, 0), minute, 1, "append", minute, 0, 0, 0), 60);
+            lastTaggedMinute.put(kept.getLast().version(), minute);
+            long now = minute;
+            assertThat(kept.stream().map(Snapshot::version))
+                    .hasSizeLessThanOrEqualTo(5)
+                    .containsAll(lastTaggedMinute.keySet().stream()
+                            .filter(tag -> now - lastTaggedMinute.get(tag) <= 60)
+                            .toList());
+        }
+    }
+}

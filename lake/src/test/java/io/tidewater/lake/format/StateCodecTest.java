@@ -1,0 +1,55 @@
+package io.tidewater.lake.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Position;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.log.ProducerState;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class StateCodecTest {
+    @Test
+    void tenThousandProducersTakeUnderTenBytesABatch() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<PartitionState> states = new ArrayList<>();
+        for (int partition = 0; partition < 2_000; partition++) {
+            List<ProducerState> producers = new ArrayList<>();
+            for (int producer = 0; producer < 5; producer++) {
+                long[] batches = new long[3 * ProducerState.REMEMBERED_BATCHES];
+                for (int at = 0; at < batches.length; at += 3) {
+                    batches[at] = Position.of(3, 1_000_000 + 70L * at);
+                    batches[at + 1] = 40;
+                    batches[at + 2] = random.nextInt();
+                }
+                producers.add(new ProducerState("collector-" + partition + "-" + producer, 1, 90_000, batches));
+            }
+            LogMark end = new LogMark(500_000, Position.of(3, 2_000_000));
+            states.add(new PartitionState(partition, LogMark.START, end, new long[] {Position.of(1, 7)}, producers));
+        }
+        byte[] bytes = StateCodec.encode(states);
+        assertThat(bytes.length).isLessThan(10_000 * 32 * 10);
+        List<PartitionState> decoded = StateCodec.fold(2_000, List.of(bytes));
+        assertThat(Records.toBytes(decoded)).isEqualTo(Records.toBytes(states));
+    }
+
+    @Test
+    void aDamagedSideFileIsRefused() {
+        byte[] bytes = SideFile.STATE.wrap(List.of(new byte[] {1, 2}, new byte[] {3}));
+        assertThat(SideFile.STATE.unwrap("key", bytes)).containsExactly(1, 2, 3);
+        assertThatThrownBy(() -> SideFile.ROOT.unwrap("key", bytes)).hasMessageContaining("damaged");
+        for (int at = 0; at < bytes.length; at++) {
+            byte[] flipped = bytes.clone();
+            flipped[at] ^= 1;
+            byte[] cut = Arrays.copyOf(bytes, at);
+            assertThatThrownBy(() -> SideFile.STATE.unwrap("key", flipped)).hasMessageContaining("damaged");
+            assertThatThrownBy(() -> SideFile.STATE.unwrap("key", cut)).hasMessageContaining("damaged");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidewater.lake.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.TableWriter;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One table in one catalog, with commits made by hand and nothing in the background. */
+public final class LoneTable implements AutoCloseable {
+    public final FaultyStore store;
+
+    private final TableDefinition table;
+    private final LakeSettings settings = Tables.settings();
+    private final Tasks tasks = new Tasks();
+    private final NodeCatalog catalog;
+    private final TableWriter writer;
+
+    public LoneTable(TableDefinition table, FaultyStore store) {
+        this.table = table;
+        this.store = store;
+        this.catalog = newCatalog();
+        this.writer = new TableWriter(Tables.ID, catalog, settings, 1, TableWriter.NO_TERM);
+        commit();
+    }
+
+    /** The catalog of a node that has nothing cached. */
+    public NodeCatalog newCatalog() {
+        return new NodeCatalog(
+                new TableStore(store), new FakeFiles(Path.of(""), store), tasks, settings.manifestCacheBytes());
+    }
+
+    public TableWriter.Result commit(Change... changes) {
+        return writer.commit(table, List.of(changes), LakeCluster.deadline());
+    }
+
+    public Root root() {
+        return catalog.newest(Tables.ID).root();
+    }
+
+    public PinnedVersion pin() {
+        return catalog.pinKnown(Tables.ID);
+    }
+
+    /** Appends a file, and returns its entry. */
+    public FileEntry append(DataFile file) {
+        TableWriter.Result result = commit(Tables.append(root(), file));
+        assertThat(result.taken()).containsExactly(true);
+        return new FileEntry(file, FileEntry.UNSPLIT, result.version(), result.version());
+    }
+
+    /** Adds settled files of one day, as a merge of one huge sealed file would. */
+    public void addHistory(int day, int files, Function<DataFile, DataFile> decorate) {
+        long rows = settings.targetFileBytes() / 8;
+        long start = day * Tables.DAY;
+        FileEntry sealed = append(Tables.file(root().version(), 0, files * rows, start, start + Tables.DAY - 1));
+        List<FileEntry> outputs = IntStream.range(0, files)
+                .mapToObj(_ -> Tables.file(root().version(), 2, rows, start, start + Tables.DAY - 1))
+                .map(file -> new FileEntry(decorate.apply(file), day, 0, 0))
+                .toList();
+        assertThat(commit(new Change.Replace(List.of(sealed), outputs)).taken()).containsExactly(true);
+    }
+
+    @Override
+    public void close() {
+        tasks.close();
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidewater.lake.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.testing.Tables;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MergePolicyTest {
+    private final Root root = Root.beforeFirst(Tables.readings(1));
+
+    @Test
+    void aFastStreamIsRewrittenTwiceAndKeepsFewRecentFiles() {
+        MergeModel model = new MergeModel().run(1_800, 1.1, 1_200_000, 0);
+        assertThat(model.rewrites()).isLessThanOrEqualTo(2);
+        assertThat(model.recentFiles()).isLessThan(25);
+    }
+
+    @Test
+    void manySmallSealsAreRewrittenAboutThreeTimes() {
+        MergeModel model = new MergeModel().run(1_800, 6, 300_000, 0);
+        assertThat(model.rewrites()).isLessThan(3.5);
+        assertThat(model.recentFiles()).isLessThan(25);
+    }
+
+    @Test
+    void aBackfillOfTwoWeeksIsRewrittenAboutTwiceAndTidiedAfterward() {
+        MergeModel model = new MergeModel().run(600, 6, 300_000, 2_500_000);
+        assertThat(model.recentFiles()).isLessThan(35);
+        model.run(1_200, 0, 0, 0);
+        assertThat(model.rewrites()).isLessThan(2.5);
+        assertThat(model.fileCount()).isLessThan(100);
+    }
+
+    @Test
+    void aFewDozenSmallFilesAreMergedWithinFifteenSeconds() {
+        assertThat(new MergeModel().run(4, 9, 900, 0).run(15, 0, 0, 0).fileCount())
+                .isEqualTo(1);
+    }
+
+    @Test
+    void fewRowsOverManyDaysAreNotSplitIntoMoreFiles() {
+        List<FileEntry> files = IntStream.range(0, 40)
+                .mapToObj(version -> new FileEntry(
+                        Tables.file(0, 0, 1_000, 0, 700 * Tables.DAY), FileEntry.UNSPLIT, version, version))
+                .toList();
+        assertThat(new MergePolicy(Tables.settings()).plan(root, files, 0, 0))
+                .singleElement()
+                .satisfies(job -> {
+                    assertThat(job.inputs()).hasSize(40);
+                    assertThat(job.splitByDay()).isFalse();
+                });
+    }
+
+    @Test
+    void aLargeFileIsNotRewrittenForATinyOne() {
+        List<FileEntry> files = List.of(
+                new FileEntry(Tables.file(0, 2, 5_000_000, 0, 1), 0, 1, 1),
+                new FileEntry(Tables.file(0, 1, 10, 0, 1), 0, 2, 2));
+        MergePolicy policy = new MergePolicy(Tables.settings());
+        assertThat(policy.plan(root, files, 0, 0)).isEmpty();
+        assertThat(policy.plan(root, files, 0, TimeUnit.DAYS.toMillis(1))).isEmpty();
+    }
+}
