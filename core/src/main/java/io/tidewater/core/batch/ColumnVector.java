@@ -39,6 +39,17 @@ public record ColumnVector(MemorySegment bytes, ColumnType type, int rowCount, b
         return hasNulls && (bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row & 1) == 0;
     }
 
+    /** The first null row at or after this one, or {@link #rowCount} if there is none. */
+    public int nextNull(int fromRow) {
+        for (int row = fromRow; hasNulls && row < rowCount; row = (row | 63) + 1) {
+            long nulls = ~bytes.get(ColumnBatch.LONG, bodyOffset + 8L * (row >>> 6)) >>> row;
+            if (nulls != 0) {
+                return Math.min(rowCount, row + Long.numberOfTrailingZeros(nulls));
+            }
+        }
+        return rowCount;
+    }
+
     public boolean booleanAt(int row) {
         return bytes.get(ValueLayout.JAVA_BYTE, valuesOffset() + row) != 0;
     }

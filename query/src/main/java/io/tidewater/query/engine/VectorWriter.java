@@ -31,10 +31,10 @@ final class VectorWriter {
         this.arena = arena;
     }
 
-    /** Copies {@code count} rows to row {@code at}, widening them if they are of a narrower type. */
+    /** Copies {@code count} rows to row {@code at}, converting them if they were written under another schema version. */
     void copy(ColumnVector source, int from, int count, int at) {
         if (!source.type().equals(type)) {
-            copy(widen(source, from, count), 0, count, at);
+            copy(convert(source, from, count), 0, count, at);
             return;
         }
         long target = data + (long) widthBytes * at;
@@ -56,8 +56,8 @@ final class VectorWriter {
                 }
             }
         }
-        if (source.hasNulls()) {
-            copyNulls(source, from, count, at);
+        for (int row = source.nextNull(from); row < from + count; row = source.nextNull(row + 1)) {
+            setNull(at + row - from);
         }
     }
 
@@ -80,30 +80,10 @@ final class VectorWriter {
         }
     }
 
-    private ColumnVector widen(ColumnVector source, int from, int count) {
-        if (!source.type().fitsIn(type)) {
-            throw new IllegalStateException("A batch has %s where %s is wanted".formatted(source.type(), type));
-        }
+    private ColumnVector convert(ColumnVector source, int from, int count) {
         BatchBuilder wide = new BatchBuilder(List.of(new Column(0, "", type, true)));
         wide.column(0).addRows(source, from, from + count);
         return wide.build().column(0);
-    }
-
-    private void copyNulls(ColumnVector source, int from, int count, int at) {
-        int end = from + count;
-        for (int word = from >>> 6; word * 64 < end; word++) {
-            for (long nulls = ~source.bytes().get(LONG, source.bodyOffset() + 8L * word);
-                    nulls != 0;
-                    nulls &= nulls - 1) {
-                int row = word * 64 + Long.numberOfTrailingZeros(nulls);
-                if (row >= end) {
-                    break;
-                }
-                if (row >= from) {
-                    setNull(at + row - from);
-                }
-            }
-        }
     }
 
     private void copyStrings(ColumnVector source, int from, int count, int at) {

@@ -21,7 +21,8 @@ public interface ParquetFiles {
             @Nullable Integer day) {}
 
     /**
-     * How to merge files. Rows come out ordered by key and time.
+     * How to merge files. Each row group comes out ordered by key, or by time if the table has no key. Neighbouring
+     * row groups may overlap a little.
      *
      * @param splitByDay whether each output file holds one day of the time column
      * @param dropBeforeMicros rows whose time is below this are left out; {@code Cut.NO_FLOOR} keeps all

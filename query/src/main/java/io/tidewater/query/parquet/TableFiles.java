@@ -1,0 +1,98 @@
+package io.tidewater.query.parquet;
+
+import io.tidewater.core.Cut;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.function.Supplier;
+
+/** Seals and merges files. A call needs about a fortieth of the node's memory, however many rows it is given. */
+public final class TableFiles implements ParquetFiles {
+    private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Cut.NO_FLOOR);
+    private static final int MAX_SLICE_ROWS = 1 << 21;
+
+    private final Supplier<Path> newPath;
+    private final Slice.Limit limit;
+    private final Queue<SortingWriter.Workspace> spaces = new ArrayBlockingQueue<>(2);
+
+    public TableFiles(Supplier<Path> newPath, long memoryBytes) {
+        this.newPath = newPath;
+        int rows = Math.clamp(memoryBytes / 2048, 1024, MAX_SLICE_ROWS);
+        this.limit = new Slice.Limit(rows, 64L * rows);
+    }
+
+    @Override
+    public Written seal(TableDefinition table, HotRows rows) {
+        List<HotBatch> batches = rows.batches();
+        BitSet fields = new BitSet();
+        for (HotBatch batch : batches) {
+            for (int index = 0; index < batch.batch().columnCount(); index++) {
+                fields.set(batch.batch().fieldId(index));
+            }
+        }
+        try {
+            return write(table, fields, ONE_FILE, Slice.ofBatches(batches, limit))
+                    .getFirst();
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
+        }
+    }
+
+    @Override
+    public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
+        List<FileSource> files = new ArrayList<>();
+        try (PageDecoder decoder = new PageDecoder()) {
+            List<PageRun> groups = new ArrayList<>();
+            for (Path input : inputs) {
+                files.add(new FileSource(input));
+                addGroups(files.getLast(), groups);
+            }
+            BitSet fields = new BitSet();
+            groups.forEach(group -> group.footer().columns.forEach(column -> fields.set(column.fieldId())));
+            // Older rows first, so that each key's rows stay close to the order of their times.
+            groups.sort((left, right) -> timesOf(left, table).compareLower(timesOf(right, table)));
+            int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
+            return write(table, fields, how, Slice.ofPages(groups, sortFieldId, decoder, limit));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot merge files of table %s: %s".formatted(table.name(), e), e);
+        } finally {
+            files.forEach(FileSource::close);
+        }
+    }
+
+    private static void addGroups(FileSource file, List<PageRun> groups) throws IOException {
+        Footer footer = Footer.read(file);
+        for (Footer.Group group : footer.groups) {
+            Footer.Pages pages = footer.pagesOf(group, file);
+            groups.add(new PageRun(file, footer, group, pages, 0, pages.count()));
+        }
+    }
+
+    private static Extent timesOf(PageRun run, TableDefinition table) {
+        int time = run.footer().indexOf(table.timeFieldId());
+        return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
+    }
+
+    private List<Written> write(TableDefinition table, BitSet fields, Merge how, List<Slice> slices)
+            throws IOException {
+        SortingWriter.Workspace kept = spaces.poll();
+        SortingWriter.Workspace space = kept == null ? new SortingWriter.Workspace() : kept;
+        try (SortingWriter writer = new SortingWriter(table, fields, how, newPath, space)) {
+            for (Slice slice : slices) {
+                writer.add(slice);
+            }
+            return writer.finish();
+        } finally {
+            spaces.offer(space);
+        }
+    }
+}

@@ -1,0 +1,248 @@
+package io.tidewater.query.parquet;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.log.HotBatch;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+
+/**
+ * One column with a 64-bit word for each row, so that sorting and filtering need one loop for all types.
+ *
+ * <p>A value of up to 8 bytes is its bits, sign-extended. A longer one is an offset and a length in {@link #heap}, where
+ * 16-byte values are big-endian, as in Parquet. A null is 0.
+ */
+final class Values {
+    /** An odd multiplier that spreads nearby numbers over the high bits. */
+    static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+    final Bytes heap = new Bytes();
+    ColumnType type = ColumnType.BIGINT;
+    long[] words = new long[0];
+    /** All false unless {@link #hasNulls}. */
+    boolean[] nulls = new boolean[0];
+
+    boolean hasNulls;
+    int size;
+    private final boolean mayNarrow;
+    private int[] ints = new int[0];
+
+    /**
+     * @param mayNarrow whether stored values may be of a wider type. An old cut is read under its own schema, and its rows
+     *     fit that even after compaction has widened them
+     */
+    Values(boolean mayNarrow) {
+        this.mayNarrow = mayNarrow;
+    }
+
+    static boolean isBinary(ColumnType type) {
+        return type.widthBytes() == 0 || type.widthBytes() == 16;
+    }
+
+    static long span(int offset, int length) {
+        return (long) offset << 32 | length;
+    }
+
+    static int offsetOf(long span) {
+        return (int) (span >>> 32);
+    }
+
+    static int lengthOf(long span) {
+        return (int) span;
+    }
+
+    byte[] bytesOf(long span) {
+        return Arrays.copyOfRange(heap.array, offsetOf(span), offsetOf(span) + lengthOf(span));
+    }
+
+    int compareSpans(long left, long right) {
+        return Arrays.compareUnsigned(
+                heap.array,
+                offsetOf(left),
+                offsetOf(left) + lengthOf(left),
+                heap.array,
+                offsetOf(right),
+                offsetOf(right) + lengthOf(right));
+    }
+
+    long hashOf(long span) {
+        return hashOf(heap.array, offsetOf(span), lengthOf(span));
+    }
+
+    /** The array must have eight bytes to spare. */
+    static long hashOf(byte[] bytes, int offset, int length) {
+        long hash = length;
+        for (int done = 0; done < length; done += 8) {
+            long word = (long) Bytes.LONG.get(bytes, offset + done) << (8 * Math.max(0, 8 - (length - done)));
+            hash = (hash ^ word ^ word >>> 32) * GOLDEN_RATIO;
+            hash ^= hash >>> 32;
+        }
+        return hash;
+    }
+
+    Values reset(ColumnType newType) {
+        if (hasNulls) {
+            Arrays.fill(nulls, 0, size, false);
+        }
+        type = newType;
+        hasNulls = false;
+        size = 0;
+        heap.at = 0;
+        return this;
+    }
+
+    /** Adds rows whose words the caller fills in, and returns the first. */
+    int grow(int count) {
+        if (size + count > words.length) {
+            words = Arrays.copyOf(words, Math.max(size + count, words.length + words.length / 2));
+            nulls = Arrays.copyOf(nulls, words.length);
+        }
+        size += count;
+        return size - count;
+    }
+
+    /** Makes room without adding rows. */
+    void reserve(int count) {
+        size = grow(count);
+    }
+
+    void addNulls(int count) {
+        int first = grow(count);
+        Arrays.fill(words, first, size, 0);
+        Arrays.fill(nulls, first, size, true);
+        hasNulls = true;
+    }
+
+    /** Adds the field's values in some hot rows. */
+    void add(int fieldId, HotBatch rows) {
+        if (fieldId == Column.PARTITION.fieldId()) {
+            int first = grow(rows.rowCount());
+            Arrays.fill(words, first, size, rows.partition());
+        } else if (fieldId == Column.POSITION.fieldId()) {
+            long position = rows.firstPosition() + rows.fromRow();
+            for (int row = grow(rows.rowCount()); row < size; row++) {
+                words[row] = position++;
+            }
+        } else {
+            int index = rows.batch().indexOf(fieldId);
+            if (index < 0) {
+                addNulls(rows.rowCount());
+            } else {
+                add(rows.batch().column(index), rows.fromRow(), rows.rowCount());
+            }
+        }
+    }
+
+    private void add(ColumnVector source, int from, int count) {
+        int first = grow(count);
+        int width = source.type().widthBytes();
+        long offset = source.valuesOffset() + (long) (width == 0 ? 4 : width) * from;
+        switch (width) {
+            case 8 -> MemorySegment.copy(source.bytes(), ColumnBatch.LONG, offset, words, first, count);
+            case 4 -> {
+                int[] narrow = readInts(source, offset, count);
+                for (int row = 0; row < count; row++) {
+                    words[first + row] = narrow[row];
+                }
+            }
+            case 1 -> {
+                for (int row = 0; row < count; row++) {
+                    words[first + row] = source.booleanAt(from + row) ? 1 : 0;
+                }
+            }
+            case 16 -> {
+                for (int row = 0; row < count; row++) {
+                    words[first + row] = store(source.longAt(2 * (from + row) + 1), source.longAt(2 * (from + row)));
+                }
+            }
+            default -> addVariable(source, readInts(source, offset, count + 1), first);
+        }
+        if (source.hasNulls()) {
+            markNulls(source, from, first);
+        }
+        convert(source.type(), first);
+    }
+
+    private int[] readInts(ColumnVector source, long offset, int count) {
+        if (ints.length < count) {
+            ints = new int[count];
+        }
+        MemorySegment.copy(source.bytes(), ColumnBatch.INT, offset, ints, 0, count);
+        return ints;
+    }
+
+    private void addVariable(ColumnVector source, int[] ends, int first) {
+        int length = ends[size - first] - ends[0];
+        heap.reserve(length);
+        MemorySegment.copy(
+                source.bytes(), ValueLayout.JAVA_BYTE, source.dataOffset() + ends[0], heap.array, heap.at, length);
+        for (int row = 0; first + row < size; row++) {
+            words[first + row] = span(heap.at + ends[row] - ends[0], ends[row + 1] - ends[row]);
+        }
+        heap.at += length;
+    }
+
+    private void markNulls(ColumnVector source, int from, int first) {
+        for (int row = source.nextNull(from); row - from < size - first; row = source.nextNull(row + 1)) {
+            nulls[first + row - from] = true;
+            words[first + row - from] = 0;
+            hasNulls = true;
+        }
+    }
+
+    /** Converts the rows from {@code first} on, which were added in the form of another schema version's type. */
+    void convert(ColumnType stored, int first) {
+        if (!stored.fitsIn(type) && !(mayNarrow && type.fitsIn(stored))) {
+            throw new IllegalStateException("Stored rows have %s where %s is wanted".formatted(stored, type));
+        }
+        if (stored.widthBytes() == type.widthBytes() || (Storage.isWhole(stored) && Storage.isWhole(type))) {
+            return;
+        }
+        for (int row = first; row < size; row++) {
+            long word = words[row];
+            if (!nulls[row]) {
+                words[row] = switch (type.kind()) {
+                    case DOUBLE -> Double.doubleToRawLongBits(Float.intBitsToFloat((int) word));
+                    case REAL -> Float.floatToRawIntBits((float) Double.longBitsToDouble(word));
+                    default ->
+                        isBinary(type)
+                                ? store(word >> 63, word)
+                                : (long) Bytes.BIG_LONG.get(heap.array, offsetOf(word) + 8);
+                };
+            }
+        }
+    }
+
+    private long store(long high, long low) {
+        heap.reserve(16);
+        Bytes.BIG_LONG.set(heap.array, heap.at, high);
+        Bytes.BIG_LONG.set(heap.array, heap.at + 8, low);
+        heap.at += 16;
+        return span(heap.at - 16, 16);
+    }
+
+    /** Copies the rows {@code rows[0..count)} to a column of the same type. */
+    void copyTo(ColumnBuilder out, int[] rows, int count) {
+        int width = type.widthBytes();
+        for (int index = 0; index < count; index++) {
+            long word = words[rows[index]];
+            if (nulls[rows[index]]) {
+                out.addNull();
+                continue;
+            }
+            switch (width) {
+                case 1 -> out.addBoolean(word != 0);
+                case 4 -> out.addInt(Math.toIntExact(word));
+                case 8 -> out.addLong(word);
+                case 16 ->
+                    out.addInt128((long) Bytes.BIG_LONG.get(heap.array, offsetOf(word)), (long)
+                            Bytes.BIG_LONG.get(heap.array, offsetOf(word) + 8));
+                default -> out.addBytes(MemorySegment.ofArray(heap.array).asSlice(offsetOf(word), lengthOf(word)));
+            }
+        }
+    }
+}
