@@ -22,8 +22,9 @@
     </dependency>
     <dependency>
       <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-grpc</artifactId>
+      <artifactId>ratis-metrics-default</artifactId>
       <version>${ratis.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>

@@ -1,0 +1,164 @@
+package io.tidewater.control;
+
+import io.tidewater.control.link.ControllerLink;
+import io.tidewater.control.state.Command;
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's link to the controller, and its seat in it if {@code cluster.voters} names the node.
+ *
+ * <p>The calls that return a future may be made on any node and repeated safely. They complete once this node's state
+ * shows their effect.
+ */
+public final class ControlPart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = List.of(
+            ControlSettings.VOTERS,
+            ControlSettings.FAILURE_TIMEOUT,
+            ControlSettings.REPLACE_AFTER,
+            ControlSettings.STEADY_AFTER,
+            ControlSettings.SNAPSHOT_EVERY);
+
+    public static final String DECLARE_GONE_RISK =
+            "Recovery stops waiting for this node's disk. If another replica has also lost its disk or has an old one,"
+                    + " replicated rows that are not yet durable may be lost.";
+    public static final String DRAIN_RISK =
+            "No row is at risk. Each partition on this node pauses briefly while its leader and replicas move.";
+    public static final String REMOVE_RISK =
+            "No row is at risk: only a stopped node that holds no replicas is removed. If it starts again, it joins as new.";
+    public static final String DISCARD_LOGS_RISK =
+            "Every row that is not durable in the object store is lost for good, including those acknowledged as replicated.";
+
+    /**
+     * @param leader the controller's leader, if this node has heard from one lately
+     * @param waitingFor what keeps this node from being registered and in touch, if anything; it follows "Waiting for"
+     * @param votingTrouble likewise, what keeps this voter from counting toward the quorum
+     */
+    public record Description(
+            List<String> voters,
+            @Nullable String leader,
+            long incarnation,
+            long version,
+            @Nullable String waitingFor,
+            @Nullable String votingTrouble) {}
+
+    private final List<String> voters;
+    private final ControllerLink link;
+    private final @Nullable ControllerService service;
+
+    private ControlPart(List<String> voters, ControllerLink link, @Nullable ControllerService service) {
+        this.voters = voters;
+        this.link = link;
+        this.service = service;
+    }
+
+    /** @param logIncarnation gives the incarnation of the partition logs on this node's disk, or 0 if it has none */
+    public static ControlPart start(
+            NodeContext context,
+            Member self,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            LongSupplier logIncarnation) {
+        Map<String, String> addresses = context.settings().get(ControlSettings.VOTERS);
+        addresses.forEach(context.peers()::locate);
+        List<String> voters = List.copyOf(addresses.keySet());
+        ControllerService service = null;
+        if (voters.contains(self.id())) {
+            if (!self.roles().contains(Member.Role.CONTROLLER)) {
+                throw new IllegalArgumentException(
+                        "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
+            }
+            service = new ControllerService(context, voters, store, tables);
+            service.start();
+        }
+        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation);
+        link.start();
+        context.metrics()
+                .gauge(
+                        "controller_leader",
+                        "1 if this node leads the controller",
+                        () -> self.id().equals(link.leader()) ? 1 : 0);
+        return new ControlPart(voters, link, service);
+    }
+
+    public Cluster cluster() {
+        return link;
+    }
+
+    public Description describe() {
+        ClusterState state = link.state();
+        return new Description(
+                voters,
+                link.leader(),
+                state.incarnation(),
+                state.version(),
+                link.waitingFor(),
+                service == null ? null : service.votingTrouble());
+    }
+
+    /** Opaque values by name. They are replicated, stored and restored as table definitions are. */
+    public Map<String, String> credentials() {
+        return link.credentials();
+    }
+
+    public CompletableFuture<Void> putCredential(String name, String value, Deadline deadline) {
+        return link.request(new Command.SetCredential(name, value), deadline);
+    }
+
+    public CompletableFuture<Void> removeCredential(String name, Deadline deadline) {
+        return link.request(new Command.SetCredential(name, null), deadline);
+    }
+
+    /** Says that a stopped node's disk will never come back. It works without a quorum. See {@link #DECLARE_GONE_RISK}. */
+    public CompletableFuture<Void> declareGone(String nodeId, Deadline deadline) {
+        return link.request(new Command.DeclareGone(nodeId), deadline);
+    }
+
+    /** Starts to move everything off a node, and keeps it empty through restarts. See {@link #DRAIN_RISK}. */
+    public CompletableFuture<Void> drain(String nodeId, Deadline deadline) {
+        return link.request(new Command.Drain(nodeId, true), deadline);
+    }
+
+    /** Undoes {@link #drain}. */
+    public CompletableFuture<Void> undrain(String nodeId, Deadline deadline) {
+        return link.request(new Command.Drain(nodeId, false), deadline);
+    }
+
+    /** Forgets a node. See {@link #REMOVE_RISK}. */
+    public CompletableFuture<Void> remove(String nodeId, Deadline deadline) {
+        return link.request(new Command.Remove(nodeId), deadline);
+    }
+
+    /** Lets a restore go ahead, and nodes join, although logs of another incarnation survive. See {@link #DISCARD_LOGS_RISK}. */
+    public CompletableFuture<Void> discardLogs(Deadline deadline) {
+        return link.request(new Command.DiscardLogs(), deadline);
+    }
+
+    /**
+     * Blocks until this node's leaderships have new epochs elsewhere, before a planned stop. It does not wait for those
+     * that have nowhere to go, as when the whole cluster is stopping, nor for a controller that is silent.
+     */
+    public void leave(Deadline deadline) {
+        link.leave(deadline);
+    }
+
+    @Override
+    public void close() {
+        link.close();
+        if (service != null) {
+            service.close();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.tidewater.control;
+
+import io.tidewater.control.leader.Timing;
+import io.tidewater.core.wire.Network;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.node.Settings;
+import java.util.Map;
+import java.util.TreeMap;
+
+final class ControlSettings {
+    static final Setting<Map<String, String>> VOTERS = new Setting<>(
+            "cluster.voters",
+            "",
+            "The controller's voters, as n1@host:port,n2@host:port,... with each one's first port. Name 3 or 5, the same on"
+                    + " every node and for the life of the cluster; their addresses may change.",
+            ControlSettings::parseVoters);
+    static final Setting<Long> FAILURE_TIMEOUT = Setting.millis(
+            "cluster.failure_timeout",
+            "1s",
+            "How long a node may leave the controller unanswered before its leaderships move. A node whose process has"
+                    + " died is found out sooner.");
+    static final Setting<Long> REPLACE_AFTER = Setting.millis(
+            "cluster.replace_after",
+            "60s",
+            "How long a node may be down before its replicas are made again on other nodes.");
+    static final Setting<Long> STEADY_AFTER = Setting.millis(
+            "cluster.steady_after",
+            "3s",
+            "How long a node must have been up before leaderships and replicas move to it. The time doubles, up to 16 times"
+                    + " this, for a node that keeps failing.");
+    static final Setting<Integer> SNAPSHOT_EVERY = Setting.count(
+            "cluster.snapshot_every", 1_000, "How many entries a voter adds to its Raft log between snapshots.");
+
+    private ControlSettings() {}
+
+    static Timing timing(Settings settings) {
+        return new Timing(settings.get(FAILURE_TIMEOUT), settings.get(REPLACE_AFTER), settings.get(STEADY_AFTER));
+    }
+
+    /** By ID, each voter's native address, whose port follows its first. */
+    private static Map<String, String> parseVoters(String text) {
+        Map<String, String> voters = new TreeMap<>();
+        for (String entry : text.split(",", -1)) {
+            String[] parts = entry.strip().split("@", -1);
+            int colon = parts.length == 2 ? parts[1].lastIndexOf(':') : -1;
+            if (colon < 1 || parts[0].isEmpty()) {
+                throw new IllegalArgumentException("expected a list such as n1@host:7401,n2@host:7405,n3@host:7409");
+            }
+            int firstPort = Network.parseAddress(parts[1]).getPort();
+            if (voters.put(parts[0], parts[1].substring(0, colon + 1) + (firstPort + 1)) != null) {
+                throw new IllegalArgumentException("voter %s is named twice".formatted(parts[0]));
+            }
+        }
+        return voters;
+    }
+}

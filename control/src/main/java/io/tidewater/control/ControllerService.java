@@ -1,0 +1,128 @@
+package io.tidewater.control;
+
+import io.tidewater.control.leader.Controller;
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.raft.Voter;
+import io.tidewater.control.state.Command;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A voter's service to the nodes: it runs a {@link Leadership} whenever Raft makes it leader, and else points to one. */
+final class ControllerService implements AutoCloseable {
+    private final NodeContext context;
+    private final List<String> voters;
+    private final Timing timing;
+    private final Voter voter;
+    private final Leadership.Surroundings surroundings;
+    /** Its queue is bounded by its callers: each node has one sync, nudge and registration outstanding. */
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+
+    /** Owned by the thread. */
+    private @Nullable Leadership leadership;
+
+    ControllerService(NodeContext context, List<String> voters, ObjectStore store, Supplier<DurableTables> tables) {
+        this.context = context;
+        this.voters = voters;
+        timing = ControlSettings.timing(context.settings());
+        voter = new Voter(
+                context,
+                voters,
+                context.settings().get(ControlSettings.SNAPSHOT_EVERY),
+                () -> thread.execute(this::tick));
+        surroundings = new Leadership.Surroundings(context, voter, store, tables, thread);
+    }
+
+    void start() {
+        Peers peers = context.peers();
+        peers.serve(
+                ControlProtocol.REGISTER,
+                (registration, _) ->
+                        answer(controller -> CompletableFuture.completedFuture(controller.register(registration))));
+        peers.serve(ControlProtocol.REQUEST, (request, _) -> {
+            // A lost voter may be what keeps the others from having a leader, so this cannot wait for one.
+            if (request.command() instanceof Command.DeclareGone(String nodeId)) {
+                voter.excuse(nodeId);
+            }
+            return answer(controller -> controller.request(request));
+        });
+        peers.serve(ControlProtocol.NUDGE, (_, from) -> {
+            syncSoon(from);
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
+        peers.onDisconnect(this::syncSoon);
+        voter.start();
+        thread.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Nullable
+    String votingTrouble() {
+        return voter.trouble();
+    }
+
+    @Override
+    public void close() {
+        thread.execute(this::resign);
+        thread.close();
+        voter.close();
+    }
+
+    private void tick() {
+        Voter.Term term = voter.leadingTerm();
+        if (leadership != null && !leadership.continuesIn(term)) {
+            resign();
+        }
+        if (leadership == null && term != null && !thread.isShutdown()) {
+            leadership = new Leadership(surroundings, term, voters, timing);
+            leadership.start();
+        }
+        if (leadership != null) {
+            leadership.handle(_ -> {});
+        }
+    }
+
+    private void resign() {
+        if (leadership != null) {
+            leadership.end();
+            leadership = null;
+        }
+    }
+
+    private void syncSoon(String nodeId) {
+        thread.execute(() -> {
+            if (leadership != null) {
+                leadership.handle(controller -> controller.syncSoon(nodeId));
+            }
+        });
+    }
+
+    private CompletableFuture<Answer> answer(Function<Controller, CompletableFuture<Answer>> question) {
+        return CompletableFuture.supplyAsync(
+                        () -> leadership == null
+                                ? CompletableFuture.completedFuture(redirect())
+                                : leadership
+                                        .ask(question)
+                                        .thenApply(leadership::explain)
+                                        .thenApply(answer -> answer.withLeader(context.nodeId()))
+                                        .exceptionally(_ -> redirect()),
+                        thread)
+                .thenCompose(answer -> answer);
+    }
+
+    private Answer redirect() {
+        return Answer.waiting(voter.waitingFor()).withLeader(voter.leader());
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.plan.Planner;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Draft;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that have asked to register, and the rules for letting them in and for starting an incarnation. */
+final class Admissions {
+    /** How long a restore waits for ingest nodes that are not voters, since they may have logs too. */
+    static final long STRAGGLER_MILLIS = 10_000;
+
+    /** An applicant repeats its request more often than this. */
+    private static final long FORGET_AFTER_MILLIS = 3_000;
+
+    private record Applicant(ControlProtocol.Registration registration, long heardAtMillis) {}
+
+    private final List<String> voters;
+    private final NavigableMap<String, Applicant> applicants = new TreeMap<>();
+    private boolean logsDiscarded;
+
+    Admissions(List<String> voters) {
+        this.voters = voters;
+    }
+
+    void add(ControlProtocol.Registration registration, long nowMillis) {
+        applicants.put(registration.member().id(), new Applicant(registration, nowMillis));
+    }
+
+    /** An operator has given up the surviving logs before there is a state to record that in. */
+    void discardLogs() {
+        logsDiscarded = true;
+    }
+
+    boolean areLogsDiscarded() {
+        return logsDiscarded;
+    }
+
+    /** What keeps this node out of a running cluster, if anything. */
+    static @Nullable String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
+        Member applicant = registration.member();
+        long logIncarnation = registration.logIncarnation();
+        if (logIncarnation != 0
+                && logIncarnation != state.incarnation()
+                && !state.ledger().logsDiscarded()) {
+            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d"
+                    .formatted(applicant.id(), logIncarnation, state.incarnation());
+        }
+        Member known = state.members().get(applicant.id());
+        if (known != null && !known.nativeAddress().equals(applicant.nativeAddress()) && !roster.isDown(known.id())) {
+            return "the other node called %s, at %s, to stop".formatted(known.id(), known.nativeAddress());
+        }
+        return null;
+    }
+
+    /** What keeps a new incarnation from starting from this record, if anything. */
+    @Nullable
+    String obstacleToFounding(ClusterRecord record, long ledForMillis, long nowMillis) {
+        applicants.values().removeIf(applicant -> nowMillis - applicant.heardAtMillis() > FORGET_AFTER_MILLIS);
+        List<String> withLogs = registrations()
+                .filter(registration -> registration.logIncarnation() != 0)
+                .map(registration -> registration.member().id())
+                .toList();
+        if (!withLogs.isEmpty() && !logsDiscarded) {
+            return "the voters' disks to come back, or an operator to discard the logs that survive on %s"
+                    .formatted(String.join(", ", withLogs));
+        }
+        List<String> absent = Stream.concat(voters.stream(), record.ingestNodes().stream())
+                .filter(nodeId -> !applicants.containsKey(nodeId))
+                .distinct()
+                .toList();
+        if (!absent.isEmpty() && ledForMillis < STRAGGLER_MILLIS) {
+            return "%s to say whether they have logs".formatted(String.join(", ", absent));
+        }
+        long ingestNodes = countIngestNodes(List.of());
+        if (!record.tables().isEmpty() && ingestNodes < Planner.REPLICAS) {
+            return "%d ingest nodes to restore the tables on; %d are up".formatted(Planner.REPLICAS, ingestNodes);
+        }
+        return null;
+    }
+
+    /** Among the applicants and these members. */
+    long countIngestNodes(Collection<Member> members) {
+        return Stream.concat(members.stream(), registrations().map(ControlProtocol.Registration::member))
+                .filter(member -> member.roles().contains(Member.Role.INGEST))
+                .map(Member::id)
+                .distinct()
+                .count();
+    }
+
+    long highestLogIncarnation() {
+        return registrations()
+                .mapToLong(ControlProtocol.Registration::logIncarnation)
+                .max()
+                .orElse(0);
+    }
+
+    /** Makes members of the applicants whose logs allow it. */
+    void admitInto(Draft draft, long incarnation, Roster roster) {
+        registrations()
+                .filter(registration -> registration.logIncarnation() == 0
+                        || registration.logIncarnation() == incarnation
+                        || draft.ledger().logsDiscarded())
+                .map(ControlProtocol.Registration::member)
+                .forEach(member -> {
+                    Member known = draft.members().get(member.id());
+                    if (known == null || known.runId() != member.runId() || known.state() == Member.State.GONE) {
+                        boolean draining = draft.ledger().draining().contains(member.id());
+                        draft.members()
+                                .put(
+                                        member.id(),
+                                        Members.with(member, draining ? Member.State.LEAVING : Member.State.UP, false));
+                        roster.admit(member);
+                    }
+                });
+        applicants.clear();
+    }
+
+    private Stream<ControlProtocol.Registration> registrations() {
+        return applicants.values().stream().map(Applicant::registration);
+    }
+}

@@ -1,0 +1,151 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.protocol.Report;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from one run of one node, and its verdict on whether that run is alive. */
+final class Contact {
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** A connection is not dialled again for 50 ms, so refusals further apart than that are two separate ones. */
+    private static final long REFUSAL_GAP_MILLIS = 60;
+
+    private static final long RETRY_MILLIS = 20;
+    private static final long DOWN_RETRY_MILLIS = 500;
+    /** Each relapse doubles the time until a node counts as steady, at most this many times. */
+    private static final int MAX_RELAPSES = 5;
+
+    private static final long FORGIVE_AFTER_MILLIS = 120_000;
+
+    final long runId;
+
+    private @Nullable Report report;
+    private boolean down;
+    private long changedAtMillis;
+    private int relapses;
+
+    private boolean inFlight;
+    private boolean wanted = true;
+    private boolean failed;
+    private boolean suspected;
+    private long sentAtMillis = NEVER;
+    private long unansweredSinceMillis = NEVER;
+    private long refusedAtMillis = NEVER;
+
+    Contact(long runId, boolean down, @Nullable Contact previousRun, long nowMillis) {
+        this.runId = runId;
+        this.down = down;
+        this.changedAtMillis = nowMillis;
+        this.relapses = previousRun == null ? 0 : previousRun.relapses;
+    }
+
+    /** The latest report, while the node is not down. */
+    @Nullable
+    Report report() {
+        return report;
+    }
+
+    boolean isDown() {
+        return down;
+    }
+
+    boolean isDownFor(long millis, long nowMillis) {
+        return down && nowMillis - changedAtMillis >= millis;
+    }
+
+    boolean isSteady(Timing timing, long nowMillis) {
+        return report != null && nowMillis - changedAtMillis >= timing.steadyAfterMillis() << Math.max(0, relapses - 1);
+    }
+
+    boolean isInFlight() {
+        return inFlight;
+    }
+
+    /** Asks for a sync as soon as none is in flight. */
+    void want() {
+        wanted = true;
+    }
+
+    /** A peer has found the node silent for a while already. */
+    void suspect() {
+        suspected = true;
+    }
+
+    boolean isDue(boolean behind, long heartbeatMillis, long nowMillis) {
+        long gapMillis;
+        if (down) {
+            gapMillis = wanted ? RETRY_MILLIS : Math.max(DOWN_RETRY_MILLIS, heartbeatMillis);
+        } else if (failed) {
+            gapMillis = RETRY_MILLIS;
+        } else {
+            gapMillis = wanted || behind ? 0 : heartbeatMillis;
+        }
+        return !inFlight && nowMillis - sentAtMillis >= gapMillis;
+    }
+
+    void sent(long nowMillis) {
+        inFlight = true;
+        wanted = false;
+        sentAtMillis = nowMillis;
+        silentSince(nowMillis);
+    }
+
+    void silentSince(long millis) {
+        if (unansweredSinceMillis == NEVER) {
+            unansweredSinceMillis = millis;
+        }
+    }
+
+    /** The leader itself stood still for this long, which is not held against the node. */
+    void excuse(long millis) {
+        if (unansweredSinceMillis != NEVER) {
+            unansweredSinceMillis += millis;
+        }
+    }
+
+    void answered(Report answer, long nowMillis) {
+        inFlight = false;
+        if (answer.runId() != runId) {
+            goDown(nowMillis);
+            return;
+        }
+        if (down) {
+            down = false;
+            changedAtMillis = nowMillis;
+        }
+        report = answer;
+        failed = false;
+        suspected = false;
+        unansweredSinceMillis = NEVER;
+        refusedAtMillis = NEVER;
+    }
+
+    /** {@code refused} means that nothing was listening, which needs no timeout to be believed. */
+    void failed(boolean refused, long nowMillis) {
+        inFlight = false;
+        failed = true;
+        if (!refused) {
+            refusedAtMillis = NEVER;
+        } else if (refusedAtMillis == NEVER) {
+            refusedAtMillis = nowMillis;
+        } else if (nowMillis - refusedAtMillis >= REFUSAL_GAP_MILLIS) {
+            goDown(nowMillis);
+        }
+    }
+
+    void checkSilence(Timing timing, long nowMillis) {
+        long patienceMillis = timing.failureTimeoutMillis() / (suspected ? 2 : 1);
+        if (unansweredSinceMillis != NEVER && nowMillis - unansweredSinceMillis >= patienceMillis) {
+            goDown(nowMillis);
+        }
+    }
+
+    private void goDown(long nowMillis) {
+        if (!down) {
+            relapses = nowMillis - changedAtMillis > FORGIVE_AFTER_MILLIS ? 1 : Math.min(relapses + 1, MAX_RELAPSES);
+            down = true;
+            changedAtMillis = nowMillis;
+            report = null;
+        }
+    }
+}

@@ -1,0 +1,326 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.plan.Planner;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Draft;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.Problem;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leadership of the controller. One thread owns it, and gives it the time with {@link #advanceTo} before each event
+ * and calls {@link #act} after it, and does both at least every {@link #TICK_MILLIS}.
+ *
+ * <p>It has at most one change in flight, and gathers all that happens meanwhile into the next. If a change fails to
+ * commit, the whole object is thrown away: nothing in it is needed by the next leader.
+ */
+public final class Controller {
+    public static final long TICK_MILLIS = 20;
+
+    /** Situations that only time can resolve are looked at again this often. */
+    private static final long RECHECK_MILLIS = 100;
+
+    private static final long BALANCE_MILLIS = 1_000;
+
+    /** None of these may call back into the controller before returning. */
+    public interface Effects {
+        /** Replicates a change. It is followed by {@link Controller#committed}, or by the end of this leadership. */
+        void propose(byte[] change);
+
+        /** It is followed by {@link Controller#answered} or {@link Controller#failed}. */
+        void sync(Member member, ControlProtocol.Sync sync);
+
+        boolean isStoreKnownDown();
+    }
+
+    private record Adoption(
+            ClusterRecord record, int epochFloor, boolean newerThanState, CompletableFuture<ControlState> done) {}
+
+    private record Proposal(
+            Change change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
+
+    private final Effects effects;
+    private final Roster roster;
+    private final Admissions admissions;
+    private final Requests requests;
+    private final long startedAtMillis;
+    private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
+
+    private ControlState state;
+    /** While this is set, the state cannot be trusted and nothing is decided or sent. */
+    private @Nullable String waitingFor;
+
+    private @Nullable Adoption adoption;
+    private @Nullable Proposal inFlight;
+    private int storedCeiling;
+
+    private long nowMillis;
+    private long tickedAtMillis = Contact.NEVER;
+    private long plannedAtMillis = Contact.NEVER;
+    private long balancedAtMillis;
+    private boolean planWanted;
+    private boolean unresolved;
+    private boolean unbalanced = true;
+
+    /** With {@code inDoubt}, it does nothing until it has adopted the store's record. */
+    public Controller(
+            ControlState state, List<String> voters, Timing timing, boolean inDoubt, Effects effects, long nowMillis) {
+        this.state = state;
+        this.effects = effects;
+        this.nowMillis = nowMillis;
+        startedAtMillis = nowMillis;
+        balancedAtMillis = nowMillis;
+        roster = new Roster(state, timing, effects, nowMillis);
+        admissions = new Admissions(voters);
+        requests = new Requests(voters, roster);
+        waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    /** What keeps the controller from serving, if anything. */
+    public @Nullable String waitingFor() {
+        return waitingFor;
+    }
+
+    public void advanceTo(long millis) {
+        nowMillis = millis;
+        roster.advanceTo(millis);
+    }
+
+    /** The node hears that it is registered from the first sync after that has committed. */
+    public Answer register(ControlProtocol.Registration registration) {
+        String obstacle = waitingFor != null ? null : Admissions.obstacle(registration, state, roster);
+        if (obstacle == null) {
+            admissions.add(registration, nowMillis);
+            planWanted = true;
+            obstacle = Objects.requireNonNullElse(waitingFor, "the controller to record this node's registration");
+        }
+        return Answer.waiting(obstacle);
+    }
+
+    public CompletableFuture<Answer> request(ControlProtocol.Request request) {
+        if (waitingFor != null) {
+            if (request.command() instanceof Command.DiscardLogs) {
+                admissions.discardLogs();
+            }
+            return CompletableFuture.completedFuture(Answer.waiting(waitingFor));
+        }
+        planWanted = true;
+        return requests.add(request, nowMillis);
+    }
+
+    /** The node has something to report, or a connection to it has broken. */
+    public void syncSoon(String nodeId) {
+        if (waitingFor == null) {
+            roster.syncSoon(nodeId);
+        }
+    }
+
+    /** The node led before this one, and has not been heard since then. */
+    public void noteSilence(String nodeId, long sinceMillis) {
+        roster.noteSilence(nodeId, sinceMillis);
+    }
+
+    public void answered(Member member, Report report) {
+        roster.answered(member.id(), member.runId(), report);
+    }
+
+    public void failed(Member member, boolean refused) {
+        roster.failed(member.id(), member.runId(), refused);
+    }
+
+    /** Completes with the state once a change proposed after this call has committed. */
+    public CompletableFuture<ControlState> confirm() {
+        waiters.add(new CompletableFuture<>());
+        planWanted = true;
+        return waiters.getLast();
+    }
+
+    /** Stops serving. It returns the incarnation to start from this record, or 0 while the nodes do not allow that. */
+    public long prepareFounding(ClusterRecord record) {
+        String obstacle = admissions.obstacleToFounding(record, nowMillis - startedAtMillis, nowMillis);
+        waitingFor = Objects.requireNonNullElse(obstacle, "the object store to take the new incarnation");
+        return obstacle != null ? 0 : Math.max(record.incarnation(), admissions.highestLogIncarnation()) + 1;
+    }
+
+    /** Goes on from a record that has just been written to the store. It completes once that has committed. */
+    public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+        adoption = new Adoption(record, epochFloor, newerThanState, new CompletableFuture<>());
+        waitingFor = "%d ingest nodes to restore the tables on".formatted(Planner.REPLICAS);
+        planWanted = true;
+        return adoption.done();
+    }
+
+    public void ceilingStored(int epochCeiling) {
+        storedCeiling = epochCeiling;
+        planWanted = true;
+    }
+
+    public void editStored(long requestId, @Nullable Problem refusal) {
+        requests.editStored(requestId, refusal);
+        planWanted = true;
+    }
+
+    /** The change in flight has committed. */
+    public void committed() {
+        Proposal proposal = Objects.requireNonNull(inFlight);
+        inFlight = null;
+        if (proposal.change().version() != state.version()) {
+            state = proposal.change().applyTo(state);
+            waitingFor = proposal.adopting() ? null : waitingFor;
+            unbalanced = true;
+            roster.committed(proposal.bytes(), state);
+        }
+        requests.committed(state.version());
+        proposal.waiters().forEach(waiter -> waiter.complete(state));
+    }
+
+    /** This leadership is over. */
+    public void abandon() {
+        requests.abandon();
+        waiters.forEach(waiter -> waiter.cancel(false));
+        if (adoption != null) {
+            adoption.done().cancel(false);
+        }
+        if (inFlight != null) {
+            inFlight.waiters().forEach(waiter -> waiter.cancel(false));
+        }
+    }
+
+    /** Sends and proposes whatever is due. */
+    public void act() {
+        int size = state.members().size();
+        if (nowMillis - tickedAtMillis >= TICK_MILLIS) {
+            tickedAtMillis = nowMillis;
+            if (waitingFor == null) {
+                roster.syncAll();
+            }
+            requests.release(nowMillis);
+        }
+        long sincePlanMillis = nowMillis - plannedAtMillis;
+        boolean unsettled = unresolved || roster.hasSuspicions() || !requests.isEmpty();
+        planWanted |= roster.takeChanged() || sincePlanMillis >= (unsettled ? RECHECK_MILLIS : BALANCE_MILLIS);
+        if (planWanted && inFlight == null && sincePlanMillis >= Timing.changeGapMillis(size)) {
+            planWanted = false;
+            plannedAtMillis = nowMillis;
+            plan();
+        }
+    }
+
+    private void plan() {
+        Draft draft = new Draft(state);
+        Planner planner = new Planner(draft, roster);
+        boolean awaited = false;
+        boolean adopting = false;
+        if (adoption != null && canPlace(adoption.record())) {
+            adopt(adoption, draft, planner);
+            waiters.add(adoption.done());
+            adoption = null;
+            adopting = true;
+        } else if (waitingFor == null) {
+            awaited |= decide(draft, planner);
+        }
+        Change change = draft.toChange();
+        if (awaited || !waiters.isEmpty() || change.version() != state.version()) {
+            inFlight = new Proposal(change, change.encode(), adopting, List.copyOf(waiters));
+            waiters.clear();
+            effects.propose(inFlight.bytes());
+        }
+    }
+
+    private boolean decide(Draft draft, Planner planner) {
+        if (storedCeiling > draft.ledger().epochCeiling()) {
+            draft.setLedger(draft.ledger().withEpochCeiling(storedCeiling));
+        }
+        admissions.admitInto(draft, state.incarnation(), roster);
+        roster.updateMembers(draft);
+        boolean awaited = requests.decide(draft, planner, nowMillis - startedAtMillis, effects.isStoreKnownDown());
+        roster.forEachReport((nodeId, report) -> {
+            forEachCurrent(draft, nodeId, report, report.started(), Draft.Table::activate);
+            forEachCurrent(
+                    draft,
+                    nodeId,
+                    report,
+                    report.exhausted(),
+                    (table, partition) -> table.issueEpoch(
+                            partition, nodeId, table.get(partition).replicas()));
+        });
+        unresolved = planner.failOver();
+        if (nowMillis - balancedAtMillis >= BALANCE_MILLIS) {
+            balancedAtMillis = nowMillis;
+            planner.maintainRing();
+            unbalanced = (unbalanced || !draft.ring().equals(state.ring())) && planner.balance();
+        }
+        return awaited;
+    }
+
+    private boolean canPlace(ClusterRecord record) {
+        Collection<Member> members =
+                record.incarnation() == state.incarnation() ? state.members().values() : List.of();
+        return record.tables().isEmpty() || admissions.countIngestNodes(members) >= Planner.REPLICAS;
+    }
+
+    private void adopt(Adoption next, Draft draft, Planner planner) {
+        ClusterRecord record = next.record();
+        draft.leap(record.incarnation(), record.version(), next.epochFloor(), record.epochCeiling());
+        if (admissions.areLogsDiscarded()) {
+            draft.setLedger(draft.ledger().withLogsDiscarded());
+        }
+        admissions.admitInto(draft, record.incarnation(), roster);
+        for (Draft.Table table : draft.tables().values()) {
+            table.appointCommitter(table.committer());
+            for (int partition = 0; partition < table.size(); partition++) {
+                table.issueEpoch(
+                        partition,
+                        table.get(partition).leader(),
+                        table.get(partition).replicas());
+            }
+        }
+        if (next.newerThanState()) {
+            if (!record.tables().isEmpty()) {
+                planner.ensureRingOfAll();
+            }
+            Edits.copy(record, draft, planner);
+            draft.setLedger(draft.ledger().withPending(null));
+        }
+    }
+
+    /** Acts on the reported epochs that are still the newest, and were issued to the run that reports them. */
+    private static void forEachCurrent(
+            Draft draft,
+            String nodeId,
+            Report report,
+            List<Report.Epochs> reported,
+            ObjIntConsumer<Draft.Table> action) {
+        for (Report.Epochs epochs : reported) {
+            Draft.Table table = draft.tables().get(epochs.tableId());
+            if (table == null) {
+                continue;
+            }
+            for (int partition : epochs.partitions()) {
+                Assignment assignment = table.get(partition);
+                if (assignment.epoch() == epochs.epoch()
+                        && assignment.leader().equals(nodeId)
+                        && assignment.leaderRunId() == report.runId()) {
+                    action.accept(table, partition);
+                }
+            }
+        }
+    }
+}

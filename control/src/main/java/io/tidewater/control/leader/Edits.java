@@ -1,0 +1,123 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.plan.Planner;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.Draft;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks edits before they go to the store, and applies them once they are there. */
+final class Edits {
+    private static final int MAX_PARTITIONS = 100_000;
+    private static final int MAX_DEFINITION_BYTES = 1 << 20;
+    private static final int MAX_CREDENTIAL_CHARACTERS = 1 << 20;
+
+    private Edits() {}
+
+    /** Why the edit cannot be made, if it cannot. */
+    static @Nullable Problem refusal(Command.Edit edit, Draft draft) {
+        return switch (edit) {
+            case Command.CreateTable(TableDefinition table) ->
+                draft.tables().containsKey(table.id())
+                        ? Problem.of(ErrorCode.INVALID_SQL, "Table %s already exists".formatted(table.name()))
+                        : refusalOfDefinition(table, draft);
+            case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft);
+            case Command.DropTable(long tableId) -> draft.tables().containsKey(tableId) ? null : noSuchTable(tableId);
+            case Command.SetCredential credential ->
+                credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
+                        ? Problem.of(
+                                ErrorCode.TOO_LARGE,
+                                "All credentials together may take %,d characters".formatted(MAX_CREDENTIAL_CHARACTERS))
+                        : null;
+        };
+    }
+
+    static void apply(Command.Edit edit, Draft draft, Planner planner) {
+        switch (edit) {
+            case Command.CreateTable(TableDefinition table) -> planner.placeTable(table);
+            case Command.AlterTable(TableDefinition table) ->
+                Objects.requireNonNull(draft.tables().get(table.id())).redefine(table);
+            case Command.DropTable(long tableId) -> draft.tables().remove(tableId);
+            case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
+        }
+    }
+
+    /** Makes the draft's tables and credentials those of the record. */
+    static void copy(ClusterRecord record, Draft draft, Planner planner) {
+        draft.tables()
+                .keySet()
+                .retainAll(record.tables().stream().map(TableDefinition::id).collect(Collectors.toSet()));
+        for (TableDefinition table : record.tables()) {
+            apply(
+                    draft.tables().containsKey(table.id())
+                            ? new Command.AlterTable(table)
+                            : new Command.CreateTable(table),
+                    draft,
+                    planner);
+        }
+        draft.setCredentials(record.credentials());
+    }
+
+    private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft) {
+        Draft.Table current = draft.tables().get(table.id());
+        if (current == null) {
+            return noSuchTable(table.id());
+        }
+        if (current.definition().revision() != table.revision() - 1) {
+            return Problem.of(
+                            ErrorCode.UNAVAILABLE, "Table %s was changed meanwhile; try again".formatted(table.name()))
+                    .withRetryAfterMillis(0);
+        }
+        if (current.size() != table.partitionCount()) {
+            return Problem.of(ErrorCode.INVALID_SQL, "A table's partition count cannot change");
+        }
+        return refusalOfDefinition(table, draft);
+    }
+
+    private static @Nullable Problem refusalOfDefinition(TableDefinition table, Draft draft) {
+        if (table.partitionCount() < 1 || table.partitionCount() > MAX_PARTITIONS) {
+            return Problem.of(
+                    ErrorCode.INVALID_SQL,
+                    "A table has 1 to %,d partitions, not %,d".formatted(MAX_PARTITIONS, table.partitionCount()));
+        }
+        if (Records.toBytes(table).length > MAX_DEFINITION_BYTES) {
+            return Problem.of(
+                    ErrorCode.TOO_LARGE,
+                    "The definition of %s takes over %,d bytes".formatted(table.name(), MAX_DEFINITION_BYTES));
+        }
+        Map<String, String> kinds = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        draft.tables().values().stream()
+                .map(Draft.Table::definition)
+                .filter(other -> other.id() != table.id())
+                .flatMap(Edits::namesAndKinds)
+                .forEach(name -> kinds.put(name.getKey(), name.getValue()));
+        for (Map.Entry<String, String> name : namesAndKinds(table).toList()) {
+            String taken = kinds.put(name.getKey(), name.getValue());
+            if (taken != null) {
+                return Problem.of(ErrorCode.INVALID_SQL, "%s %s already exists".formatted(taken, name.getKey()));
+            }
+        }
+        return null;
+    }
+
+    private static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {
+        return Stream.of(
+                        Stream.of(Map.entry(table.name(), "Table")),
+                        table.views().stream().map(view -> Map.entry(view.name(), "View")),
+                        table.indexes().stream().map(index -> Map.entry(index.name(), "Index")))
+                .flatMap(names -> names);
+    }
+
+    private static Problem noSuchTable(long tableId) {
+        return Problem.of(ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+    }
+}

@@ -1,0 +1,191 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.plan.Planner;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.core.Problem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that the leader holds. One is held only briefly and then told what it waits for; its sender repeats it.
+ * So all that must outlive a leader is in the {@link Ledger}, and a repeat finds it there.
+ */
+final class Requests {
+    static final long HOLD_MILLIS = 700;
+
+    private static final int MAX_HELD = 4_096;
+    /** How long the first table waits for voters to register, so that it is spread over them too. */
+    private static final long VOTER_WAIT_MILLIS = 3_000;
+
+    private static final class Held {
+        final ControlProtocol.Request request;
+        final long arrivedAtMillis;
+        final CompletableFuture<Answer> answer = new CompletableFuture<>();
+        String waitingFor = "the controller to commit";
+        /** Decided in the change in flight. It is given out only if that commits, which proves the state current. */
+        @Nullable
+        Answer decided;
+        /** The version that every running node must have before the request is done, or 0. */
+        long versionToSpread;
+
+        Held(ControlProtocol.Request request, long arrivedAtMillis) {
+            this.request = request;
+            this.arrivedAtMillis = arrivedAtMillis;
+        }
+    }
+
+    private record Stored(long requestId, @Nullable Problem refusal) {}
+
+    private final List<String> voters;
+    private final Roster roster;
+    private final List<Held> held = new ArrayList<>();
+    private @Nullable Stored stored;
+
+    Requests(List<String> voters, Roster roster) {
+        this.voters = voters;
+        this.roster = roster;
+    }
+
+    CompletableFuture<Answer> add(ControlProtocol.Request request, long nowMillis) {
+        if (held.size() >= MAX_HELD) {
+            return CompletableFuture.completedFuture(Answer.waiting("the controller to work off other requests"));
+        }
+        held.add(new Held(request, nowMillis));
+        return held.getLast().answer;
+    }
+
+    void editStored(long requestId, @Nullable Problem refusal) {
+        stored = new Stored(requestId, refusal);
+    }
+
+    boolean isEmpty() {
+        return held.isEmpty();
+    }
+
+    /** Returns whether a request waits for the draft to commit, even if it changes nothing. */
+    boolean decide(Draft draft, Planner planner, long ledForMillis, boolean storeKnownDown) {
+        finishPending(draft, planner);
+        boolean decided = false;
+        for (Held one : held) {
+            if (one.decided == null && one.versionToSpread == 0) {
+                Answer answer = decide(one.request, draft, planner, ledForMillis, storeKnownDown);
+                if (answer != null && answer.waitingFor() != null) {
+                    one.waitingFor = answer.waitingFor();
+                } else {
+                    one.decided = answer == null ? Answer.done(0) : answer;
+                    decided = true;
+                }
+            }
+        }
+        return decided;
+    }
+
+    void committed(long version) {
+        for (Held one : held) {
+            Answer decided = one.decided;
+            one.decided = null;
+            if (decided == null) {
+                continue;
+            }
+            if (decided.refusal() != null) {
+                one.answer.complete(decided);
+            } else if (one.request.command() instanceof Command.Edit) {
+                one.versionToSpread = version;
+                one.waitingFor = "every running node to hear of the change";
+            } else {
+                one.answer.complete(Answer.done(version));
+            }
+        }
+        held.removeIf(one -> one.answer.isDone());
+    }
+
+    /** Answers the edits that every running node now knows, and the requests that have been held long enough. */
+    void release(long nowMillis) {
+        long knownToAll = held.stream().anyMatch(one -> one.versionToSpread != 0) ? roster.versionKnownToAll() : 0;
+        for (Held one : held) {
+            if (one.versionToSpread != 0 && one.versionToSpread <= knownToAll) {
+                one.answer.complete(Answer.done(one.versionToSpread));
+            } else if (nowMillis - one.arrivedAtMillis >= HOLD_MILLIS) {
+                one.answer.complete(Answer.waiting(one.waitingFor));
+            }
+        }
+        held.removeIf(one -> one.answer.isDone());
+    }
+
+    void abandon() {
+        held.forEach(one -> one.answer.complete(Answer.waiting("the controller to elect a leader")));
+        held.clear();
+    }
+
+    private void finishPending(Draft draft, Planner planner) {
+        Ledger.Pending pending = draft.ledger().pending();
+        if (pending == null || stored == null || stored.requestId() != pending.requestId()) {
+            return;
+        }
+        if (stored.refusal() == null) {
+            Edits.apply(pending.edit(), draft, planner);
+            draft.setLedger(draft.ledger().withFinished(pending.requestId()));
+        } else {
+            draft.setLedger(draft.ledger().withPending(null));
+        }
+    }
+
+    /** Null means done. */
+    private @Nullable Answer decide(
+            ControlProtocol.Request request, Draft draft, Planner planner, long ledForMillis, boolean storeKnownDown) {
+        Operations operations = new Operations(draft, roster, voters);
+        return switch (request.command()) {
+            case Command.Refresh _ -> null;
+            case Command.DeclareGone(String nodeId) -> operations.declareGone(nodeId);
+            case Command.Drain(String nodeId, boolean draining) -> operations.drain(nodeId, draining);
+            case Command.Remove(String nodeId) -> operations.remove(nodeId);
+            case Command.DiscardLogs _ -> {
+                draft.setLedger(draft.ledger().withLogsDiscarded());
+                yield null;
+            }
+            case Command.Edit edit -> decideEdit(request.id(), edit, draft, planner, ledForMillis, storeKnownDown);
+        };
+    }
+
+    private @Nullable Answer decideEdit(
+            long requestId,
+            Command.Edit edit,
+            Draft draft,
+            Planner planner,
+            long ledForMillis,
+            boolean storeKnownDown) {
+        if (draft.ledger().finished().contains(requestId)) {
+            return null;
+        }
+        if (stored != null && stored.requestId() == requestId && stored.refusal() != null) {
+            return Answer.refused(stored.refusal());
+        }
+        Answer waitingForStore = Answer.waiting("the object store");
+        if (draft.ledger().pending() != null) {
+            return waitingForStore;
+        }
+        Problem refusal = Edits.refusal(edit, draft);
+        if (refusal != null) {
+            return Answer.refused(refusal);
+        }
+        if (edit instanceof Command.CreateTable && draft.ring().isEmpty()) {
+            if (ledForMillis < VOTER_WAIT_MILLIS && !voters.stream().allMatch(roster::isAnswering)) {
+                return Answer.waiting("every voter to register");
+            }
+            if (!planner.ensureRing()) {
+                return Answer.waiting("%d ingest nodes to be up".formatted(Planner.REPLICAS));
+            }
+        }
+        // An edit that has started will finish whenever the store is back, so none is started while it is known down.
+        if (!storeKnownDown) {
+            draft.setLedger(draft.ledger().withPending(new Ledger.Pending(requestId, edit)));
+        }
+        return waitingForStore;
+    }
+}

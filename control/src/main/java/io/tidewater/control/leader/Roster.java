@@ -1,0 +1,297 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.plan.Health;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Draft;
+import io.tidewater.spi.cluster.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps in touch with every member. One call, the sync, carries news out and reports back, and its silence or refusal
+ * is the only evidence on which a node is taken for down. A peer's suspicion or a broken connection brings the
+ * next sync forward, and a suspect gets less time to answer it.
+ */
+final class Roster implements Health {
+    /** A cut between two nodes counts once it has been reported for this long. */
+    private static final long CUT_AFTER_MILLIS = 250;
+
+    private static final long ARRIVAL_MILLIS = 2_000;
+    /** The leader is called far more often than this, so a longer gap means that it was paused itself. */
+    private static final long OWN_PAUSE_MILLIS = 150;
+    /** Whole states go to few nodes at a time, so that a storm of registrations cannot delay heartbeats. */
+    private static final int MAX_WHOLE_TRANSFERS = 16;
+
+    private final Timing timing;
+    private final Controller.Effects effects;
+    private final Feed feed;
+    private final NavigableMap<String, Contact> contacts = new TreeMap<>();
+    /** By reporter, its suspects and when it first named each. */
+    private final Map<String, Map<String, Long>> suspicions = new HashMap<>();
+
+    private final Set<String> gettingWhole = new HashSet<>();
+    /** Runs that have just registered, and so are known to be alive before their first report. */
+    private final Set<String> newcomers = new HashSet<>();
+
+    private ControlState state;
+    private long nowMillis;
+    private long arrivedAtMillis;
+    private boolean changed = true;
+
+    Roster(ControlState state, Timing timing, Controller.Effects effects, long nowMillis) {
+        this.state = state;
+        this.timing = timing;
+        this.effects = effects;
+        this.feed = new Feed(state);
+        this.nowMillis = nowMillis;
+        this.arrivedAtMillis = nowMillis;
+        followMembers();
+    }
+
+    void advanceTo(long millis) {
+        long gapMillis = millis - nowMillis;
+        if (gapMillis > OWN_PAUSE_MILLIS) {
+            contacts.values().forEach(contact -> contact.excuse(gapMillis));
+        }
+        nowMillis = millis;
+    }
+
+    void committed(byte[] change, ControlState next) {
+        state = next;
+        feed.add(change, next);
+        followMembers();
+        syncAll();
+    }
+
+    /** A run's registration is being recorded. */
+    void admit(Member member) {
+        contacts.put(member.id(), new Contact(member.runId(), false, contacts.get(member.id()), nowMillis));
+        forget(member.id());
+        newcomers.add(member.id());
+        arrivedAtMillis = nowMillis;
+    }
+
+    void noteSilence(String nodeId, long sinceMillis) {
+        Contact contact = contacts.get(nodeId);
+        if (contact != null) {
+            contact.silentSince(sinceMillis);
+        }
+    }
+
+    void syncAll() {
+        contacts.forEach((nodeId, contact) -> {
+            boolean wasDown = contact.isDown();
+            contact.checkSilence(timing, nowMillis);
+            noteVerdict(nodeId, contact, wasDown);
+            syncIfDue(nodeId, contact);
+        });
+    }
+
+    void syncSoon(String nodeId) {
+        Contact contact = contacts.get(nodeId);
+        if (contact != null) {
+            contact.want();
+            syncIfDue(nodeId, contact);
+        }
+    }
+
+    void answered(String nodeId, long runId, Report report) {
+        Contact contact = awaited(nodeId, runId);
+        if (contact == null) {
+            return;
+        }
+        Report before = contact.report();
+        boolean wasDown = contact.isDown();
+        contact.answered(report, nowMillis);
+        noteVerdict(nodeId, contact, wasDown);
+        if (!contact.isDown()) {
+            changed |= before == null
+                    || before.caughtUp() != report.caughtUp()
+                    || before.leaving() != report.leaving()
+                    || !report.started().isEmpty()
+                    || !report.exhausted().isEmpty();
+            noteSuspects(nodeId, report.suspects());
+            syncIfDue(nodeId, contact);
+        }
+    }
+
+    void failed(String nodeId, long runId, boolean refused) {
+        Contact contact = awaited(nodeId, runId);
+        if (contact != null) {
+            boolean wasDown = contact.isDown();
+            contact.failed(refused, nowMillis);
+            noteVerdict(nodeId, contact, wasDown);
+        }
+    }
+
+    /** Whether anything that could alter a decision was heard since the last call. */
+    boolean takeChanged() {
+        boolean result = changed;
+        changed = false;
+        return result;
+    }
+
+    boolean hasSuspicions() {
+        return !suspicions.isEmpty();
+    }
+
+    /** Writes the verdicts, and what the nodes say of themselves, into the members. */
+    void updateMembers(Draft draft) {
+        draft.members().replaceAll((nodeId, member) -> {
+            Contact contact = contacts.get(nodeId);
+            if (contact == null || member.state() == Member.State.GONE) {
+                return member;
+            }
+            Report report = contact.report();
+            if (report == null) {
+                return contact.isDown() ? Members.with(member, Member.State.DOWN, false) : member;
+            }
+            boolean leaving = report.leaving() || draft.ledger().draining().contains(nodeId);
+            return Members.with(member, leaving ? Member.State.LEAVING : Member.State.UP, report.caughtUp());
+        });
+    }
+
+    void forEachReport(BiConsumer<String, Report> action) {
+        contacts.forEach((nodeId, contact) -> {
+            Report report = contact.report();
+            if (report != null) {
+                action.accept(nodeId, report);
+            }
+        });
+    }
+
+    /** The lowest version that a running member is known to have. */
+    long versionKnownToAll() {
+        long lowest = state.version();
+        for (Contact contact : contacts.values()) {
+            Report report = contact.report();
+            if (!contact.isDown()) {
+                lowest = Math.min(lowest, report == null ? 0 : report.version());
+            }
+        }
+        return lowest;
+    }
+
+    boolean isDown(String nodeId) {
+        return matches(nodeId, Contact::isDown) || !contacts.containsKey(nodeId);
+    }
+
+    @Override
+    public boolean isAnswering(String nodeId) {
+        return newcomers.contains(nodeId) || matches(nodeId, contact -> contact.report() != null);
+    }
+
+    @Override
+    public boolean isSteady(String nodeId) {
+        return matches(nodeId, contact -> contact.isSteady(timing, nowMillis));
+    }
+
+    @Override
+    public boolean isLost(String nodeId) {
+        return matches(nodeId, contact -> contact.isDownFor(timing.replaceAfterMillis(), nowMillis));
+    }
+
+    @Override
+    public boolean areCut(String nodeId, String otherId) {
+        return hasLongSuspected(nodeId, otherId) || hasLongSuspected(otherId, nodeId);
+    }
+
+    @Override
+    public boolean areNodesArriving() {
+        return nowMillis - arrivedAtMillis < ARRIVAL_MILLIS;
+    }
+
+    private boolean hasLongSuspected(String reporter, String suspect) {
+        Long sinceMillis = suspicions.getOrDefault(reporter, Map.of()).get(suspect);
+        return sinceMillis != null && nowMillis - sinceMillis >= CUT_AFTER_MILLIS;
+    }
+
+    private boolean matches(String nodeId, Predicate<Contact> condition) {
+        Contact contact = contacts.get(nodeId);
+        return contact != null && condition.test(contact);
+    }
+
+    private @Nullable Contact awaited(String nodeId, long runId) {
+        Contact contact = contacts.get(nodeId);
+        if (contact == null || contact.runId != runId || !contact.isInFlight()) {
+            return null;
+        }
+        gettingWhole.remove(nodeId);
+        return contact;
+    }
+
+    private void followMembers() {
+        for (String nodeId : List.copyOf(contacts.keySet())) {
+            Member member = state.members().get(nodeId);
+            if (member == null || member.state() == Member.State.GONE) {
+                contacts.remove(nodeId);
+                forget(nodeId);
+            }
+        }
+        state.members().forEach((nodeId, member) -> {
+            if (member.state() != Member.State.GONE) {
+                contacts.computeIfAbsent(
+                        nodeId, _ -> new Contact(member.runId(), member.state() == Member.State.DOWN, null, nowMillis));
+            }
+        });
+    }
+
+    private void forget(String nodeId) {
+        newcomers.remove(nodeId);
+        gettingWhole.remove(nodeId);
+        suspicions.remove(nodeId);
+    }
+
+    private void noteVerdict(String nodeId, Contact contact, boolean wasDown) {
+        if (contact.isDown() != wasDown) {
+            changed = true;
+            forget(nodeId);
+            // What was said of it while it was down tells nothing about the links between living nodes.
+            suspicions.values().forEach(suspects -> suspects.remove(nodeId));
+        }
+    }
+
+    private void noteSuspects(String reporter, List<String> suspects) {
+        Map<String, Long> before = suspicions.getOrDefault(reporter, Map.of());
+        Map<String, Long> after = new HashMap<>();
+        for (String suspect : suspects) {
+            if (!isDown(suspect)) {
+                after.put(suspect, before.getOrDefault(suspect, nowMillis));
+                if (!before.containsKey(suspect)) {
+                    Objects.requireNonNull(contacts.get(suspect)).suspect();
+                    syncSoon(suspect);
+                }
+            }
+        }
+        suspicions.compute(reporter, (_, _) -> after.isEmpty() ? null : after);
+    }
+
+    private void syncIfDue(String nodeId, Contact contact) {
+        Member member = state.members().get(nodeId);
+        if (member == null || member.runId() != contact.runId) {
+            return;
+        }
+        Report report = contact.report();
+        long version = report == null ? state.version() : report.version();
+        boolean whole = feed.needsWhole(version);
+        boolean behind = version < state.version() && (!whole || gettingWhole.size() < MAX_WHOLE_TRANSFERS);
+        if (contact.isDue(behind, Timing.heartbeatMillis(contacts.size()), nowMillis)) {
+            if (behind && whole) {
+                gettingWhole.add(nodeId);
+            }
+            contact.sent(nowMillis);
+            effects.sync(member, new ControlProtocol.Sync(behind ? feed.since(version) : List.of()));
+        }
+    }
+}

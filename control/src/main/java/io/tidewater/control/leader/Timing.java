@@ -1,0 +1,18 @@
+package io.tidewater.control.leader;
+
+/**
+ * @param failureTimeoutMillis how long a node may leave the leader unanswered before it is down
+ * @param replaceAfterMillis how long a node may be down before its replicas go elsewhere
+ * @param steadyAfterMillis how long a node must have answered before work is moved to it
+ */
+public record Timing(long failureTimeoutMillis, long replaceAfterMillis, long steadyAfterMillis) {
+    /** Heartbeats slow down as the cluster grows, so that the leader sends at most 1,000 a second. */
+    public static long heartbeatMillis(int memberCount) {
+        return Math.max(100, memberCount);
+    }
+
+    /** Every change goes to every node, so a large cluster gathers more into each. */
+    static long changeGapMillis(int memberCount) {
+        return memberCount / 8;
+    }
+}

@@ -1,0 +1,309 @@
+package io.tidewater.control.link;
+
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives a {@link Link}. Heartbeats are answered on the network thread, changes are applied on a second and listeners
+ * hear on a third, so slow listeners cannot make the node look dead.
+ */
+public final class ControllerLink implements Cluster, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerLink.class);
+
+    /** After this long without a sync, the node asks the voters whether they still know it. */
+    private static final long FORGOTTEN_MILLIS = 3_000;
+
+    /** A controller that is silent for this much longer than a heartbeat is not waited for by a node that is leaving. */
+    private static final long LEAVE_PATIENCE_MILLIS = 1_000;
+
+    private static final long POLL_MILLIS = 5;
+
+    private final Member self;
+    private final Peers peers;
+    private final LongSupplier logIncarnation;
+    private final VoterCalls voters;
+    private final long registerEveryMillis;
+    private final ScheduledExecutorService applier = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("controller-link").daemon().factory());
+    private final ExecutorService announcer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("cluster-listeners").daemon().factory());
+    private final AtomicBoolean announcing = new AtomicBoolean();
+    private final AtomicBoolean nudged = new AtomicBoolean();
+
+    /** Guarded by itself. */
+    private final Link link;
+
+    // Owned by the announcer.
+    private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
+    private ClusterState announced = ClusterState.UNKNOWN;
+
+    private volatile ControlState published = ControlState.EMPTY;
+    private volatile @Nullable String leader;
+    private volatile long syncedAtMillis;
+    private volatile String waitingFor = "the controller to answer";
+    private volatile boolean closed;
+
+    public ControllerLink(Member self, Peers peers, List<String> voterIds, LongSupplier logIncarnation) {
+        this.self = self;
+        this.peers = peers;
+        this.logIncarnation = logIncarnation;
+        voters = new VoterCalls(peers, voterIds);
+        link = new Link(self.id(), self.runId());
+        // Other nodes may be a thousand, all asking at once.
+        registerEveryMillis =
+                voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
+    }
+
+    public void start() {
+        peers.serve(ControlProtocol.SYNC, this::sync);
+        applier.execute(this::register);
+    }
+
+    /** The voter that has synced this node lately, if any. */
+    public @Nullable String leader() {
+        return nowMillis() - syncedAtMillis < FORGOTTEN_MILLIS ? leader : null;
+    }
+
+    /** What keeps this node from being an informed member, if anything. */
+    public @Nullable String waitingFor() {
+        return leader() != null && read(Link::isRegistered) ? null : waitingFor;
+    }
+
+    public Map<String, String> credentials() {
+        return published.credentials();
+    }
+
+    /** Completes once this node's state shows the command's effect. */
+    public CompletableFuture<Void> request(Command command, Deadline deadline) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    long version = voters.request(command, deadline, () -> closed);
+                    if (!await(() -> published.version() >= version, deadline)) {
+                        throw new TidewaterException(
+                                ErrorCode.UNAVAILABLE,
+                                "The controller has answered, but its news has not reached node " + self.id());
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    /** Blocks until the leaderships that can move have moved, the controller is silent, or the deadline passes. */
+    public void leave(Deadline deadline) {
+        tell(current -> {
+            current.leave();
+            return true;
+        });
+        long patienceMillis = LEAVE_PATIENCE_MILLIS
+                + Timing.heartbeatMillis(published.members().size());
+        await(() -> read(Link::hasHandedOver) || nowMillis() - syncedAtMillis > patienceMillis, deadline);
+    }
+
+    @Override
+    public ClusterState state() {
+        return published.cluster();
+    }
+
+    @Override
+    public void subscribe(Consumer<ClusterState> listener) {
+        announcer.execute(() -> {
+            listeners.add(listener);
+            if (announced.incarnation() != 0) {
+                announce(listener);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> refresh(Deadline deadline) {
+        return request(new Command.Refresh(), deadline).thenApply(_ -> state());
+    }
+
+    @Override
+    public CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline) {
+        return request(new Command.CreateTable(table), deadline);
+    }
+
+    @Override
+    public CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline) {
+        return request(new Command.AlterTable(table), deadline);
+    }
+
+    @Override
+    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+        return request(new Command.DropTable(tableId), deadline);
+    }
+
+    @Override
+    public void activate(Map<PartitionId, Integer> epochs) {
+        tell(current -> {
+            current.activate(epochs);
+            return !epochs.isEmpty();
+        });
+    }
+
+    @Override
+    public void requestEpochs(Map<PartitionId, Integer> epochs) {
+        tell(current -> {
+            current.requestEpochs(epochs);
+            return !epochs.isEmpty();
+        });
+    }
+
+    @Override
+    public void suspect(String nodeId) {
+        tell(current -> current.suspect(nodeId, nowMillis()));
+    }
+
+    @Override
+    public void reportCaughtUp(boolean caughtUp) {
+        tell(current -> current.setCaughtUp(caughtUp));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        applier.shutdownNow();
+        announcer.shutdownNow();
+    }
+
+    private <T> T read(Function<Link, T> reader) {
+        synchronized (link) {
+            return reader.apply(link);
+        }
+    }
+
+    /** If {@code update} returns true the leader is asked to sync, once for all updates until it does. */
+    private void tell(Function<Link, Boolean> update) {
+        String current = leader;
+        if (read(update) && current != null && !nudged.getAndSet(true)) {
+            peers.send(current, ControlProtocol.NUDGE, Empty.VALUE);
+        }
+    }
+
+    private CompletableFuture<Report> sync(ControlProtocol.Sync sync, String from) {
+        if (closed) {
+            throw Problem.of(ErrorCode.UNAVAILABLE, "Node %s has stopped".formatted(self.id()))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+        syncedAtMillis = nowMillis();
+        leader = from;
+        voters.noteLeader(from);
+        if (sync.changes().isEmpty()) {
+            return CompletableFuture.completedFuture(report());
+        }
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    apply(sync.changes().stream().map(Change::decode).toList());
+                    return report();
+                },
+                applier);
+    }
+
+    private Report report() {
+        nudged.set(false);
+        return read(current -> current.report(nowMillis()));
+    }
+
+    private void apply(List<Change> changes) {
+        ControlState next = Link.advance(read(Link::state), changes);
+        changes.stream()
+                .flatMap(change -> change.members().stream())
+                .map(member -> next.members().get(member.id()))
+                .filter(Objects::nonNull)
+                .forEach(member -> peers.locate(member.id(), member.nativeAddress()));
+        synchronized (link) {
+            link.setState(next);
+            if (!link.isRegistered()) {
+                return;
+            }
+            published = next;
+        }
+        if (!announcing.getAndSet(true)) {
+            announcer.execute(this::announceNewest);
+        }
+    }
+
+    private void announceNewest() {
+        announcing.set(false);
+        ClusterState newest = state();
+        if (newest.version() != announced.version()) {
+            announced = newest;
+            listeners.forEach(this::announce);
+        }
+    }
+
+    private void announce(Consumer<ClusterState> listener) {
+        try {
+            listener.accept(announced);
+        } catch (RuntimeException e) {
+            LOG.error("A listener failed on version {} of the cluster's state", announced.version(), e);
+        }
+    }
+
+    private void register() {
+        CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
+        try {
+            if (waitingFor() != null) {
+                attempt = voters.ask(
+                                ControlProtocol.REGISTER,
+                                new ControlProtocol.Registration(self, logIncarnation.getAsLong()),
+                                FORGOTTEN_MILLIS)
+                        .thenAccept(answer -> waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor));
+            }
+        } catch (RuntimeException e) {
+            waitingFor = "this node to be able to read its logs: " + e.getMessage();
+        }
+        long pauseMillis = waitingFor() == null ? Math.max(500, registerEveryMillis) : registerEveryMillis;
+        attempt.thenRun(() -> applier.schedule(this::register, pauseMillis, TimeUnit.MILLISECONDS));
+    }
+
+    private boolean await(BooleanSupplier condition, Deadline deadline) {
+        while (!condition.getAsBoolean()) {
+            if (closed || deadline.hasPassed()) {
+                return false;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
+        }
+        return true;
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}

@@ -1,0 +1,83 @@
+package io.tidewater.control.link;
+
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Command;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.node.Peers;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Finds the controller's leader among the voters, and repeats requests until they are answered. Any thread may call. */
+final class VoterCalls {
+    /** Longer than the leader holds a request, and short enough to get past a frozen one. */
+    private static final long ATTEMPT_MILLIS = 1_200;
+
+    private static final long PAUSE_MILLIS = 40;
+
+    private final Peers peers;
+    private final List<String> voters;
+
+    private volatile String target;
+
+    VoterCalls(Peers peers, List<String> voters) {
+        this.peers = peers;
+        this.voters = voters;
+        this.target = voters.get(ThreadLocalRandom.current().nextInt(voters.size()));
+    }
+
+    void noteLeader(String nodeId) {
+        target = nodeId;
+    }
+
+    /** Asks the likeliest voter once. A failure to reach it becomes an answer that says so. */
+    <Q> CompletableFuture<Answer> ask(Method<Q, Answer> method, Q request, long timeoutMillis) {
+        String voter = target;
+        return peers.call(voter, method, request, Math.min(timeoutMillis, ATTEMPT_MILLIS))
+                .exceptionally(failure -> Answer.waiting("voter %s: %s"
+                        .formatted(voter, TidewaterException.from(failure).getMessage())))
+                .thenApply(answer -> {
+                    if (answer.waitingFor() != null && target.equals(voter)) {
+                        target = Objects.requireNonNullElse(
+                                answer.leader(), voters.get((voters.indexOf(voter) + 1) % voters.size()));
+                    }
+                    return answer;
+                });
+    }
+
+    /** Blocks, and returns the version of a state that shows the command's effect. */
+    long request(Command command, Deadline deadline, BooleanSupplier stopped) {
+        ControlProtocol.Request request =
+                new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command);
+
+        String waitingFor = "the controller to answer";
+        while (!deadline.hasPassed() && !stopped.getAsBoolean()) {
+            Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis())
+                    .join();
+            if (answer.refusal() != null) {
+                throw answer.refusal().toException();
+            }
+            if (answer.waitingFor() == null) {
+                return answer.version();
+            }
+            // The last attempt is cut short by the deadline, which says less than the answers before it.
+            waitingFor = deadline.hasPassed() ? waitingFor : answer.waitingFor();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
+        }
+        String caveat = request.command() instanceof Command.Refresh ? "" : ". The change may still take effect";
+        throw Problem.of(ErrorCode.UNAVAILABLE, "Gave up waiting for " + waitingFor + caveat)
+                .withOutcome(Outcome.UNKNOWN)
+                .withRetryAfterMillis(1_000)
+                .toException();
+    }
+}

@@ -1,0 +1,151 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.control.state.Draft;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One round of moves toward {@link Homes}. This one mechanism re-replicates, drains, fills new nodes and hands
+ * leaderships back. A partition takes one step in a round: it swaps one replica, or changes its leader.
+ */
+final class Balancer {
+    /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
+    static final int MAX_MOVES_PER_NODE = 128;
+
+    private record Swap(String outgoing, String incoming, List<String> replicas) {}
+
+    private final Draft draft;
+    private final Nodes nodes;
+    private final Set<String> ring;
+    private final Map<String, Integer> moves = new HashMap<>();
+
+    Balancer(Draft draft, Nodes nodes) {
+        this.draft = draft;
+        this.nodes = nodes;
+        this.ring = new HashSet<>(draft.ring());
+    }
+
+    /** Returns whether any partition was away from its home. */
+    boolean run() {
+        List<Draft.Table> tables = List.copyOf(draft.tables().values());
+        Homes homes = new Homes(tables, Ring.windows(draft.ring(), nodes));
+        List<Runnable> repairs = new ArrayList<>();
+        List<Runnable> others = new ArrayList<>();
+        for (int index = 0; index < tables.size(); index++) {
+            Draft.Table table = tables.get(index);
+            for (int i = 0; i < table.size(); i++) {
+                int partition = i;
+                Assignment assignment = table.get(partition);
+                List<String> home = homes.of(index, partition);
+                if (!home.containsAll(assignment.replicas())) {
+                    (ring.containsAll(assignment.replicas()) ? others : repairs)
+                            .add(() -> moveReplica(table, partition, home));
+                } else if (!home.getFirst().equals(assignment.leader())) {
+                    others.add(() -> moveLeader(table, partition, home.getFirst()));
+                }
+            }
+        }
+        repairs.forEach(Runnable::run);
+        others.forEach(Runnable::run);
+        return !repairs.isEmpty() || !others.isEmpty();
+    }
+
+    private void moveLeader(Draft.Table table, int partition, String head) {
+        Assignment assignment = table.get(partition);
+        if (assignment.isActive()
+                && isFitToLead(head)
+                && assignment.replicas().stream()
+                        .allMatch(id -> nodes.isCaughtUp(id) && !nodes.health().areCut(head, id))
+                && reserve(head, assignment.leader())) {
+            table.issueEpoch(partition, head, assignment.replicas());
+        }
+    }
+
+    private void moveReplica(Draft.Table table, int partition, List<String> home) {
+        Assignment assignment = table.get(partition);
+        if (assignment.activeReplicas().isEmpty() && !ring.containsAll(assignment.replicas())) {
+            // Nothing can have been written yet, so the whole set may change at once.
+            home.stream().filter(nodes::isStaying).findFirst().ifPresent(id -> table.issueEpoch(partition, id, home));
+            return;
+        }
+        List<Swap> swaps = new ArrayList<>();
+        for (String outgoing : assignment.replicas()) {
+            for (String incoming : home) {
+                if (!home.contains(outgoing) && !assignment.replicas().contains(incoming)) {
+                    List<String> replicas = assignment.replicas().stream()
+                            .map(id -> id.equals(outgoing) ? incoming : id)
+                            .toList();
+                    swaps.add(new Swap(outgoing, incoming, replicas));
+                }
+            }
+        }
+        swaps.stream()
+                .filter(swap -> isSafe(swap, assignment))
+                .max(Comparator.<Swap, Long>comparing(swap -> nodes.countZones(swap.replicas()))
+                        .thenComparing(swap -> !ring.contains(swap.outgoing()))
+                        .thenComparing(swap -> !swap.outgoing().equals(assignment.leader())))
+                .ifPresent(swap -> {
+                    String leader = leaderAfter(swap, assignment, home.getFirst());
+                    if (reserve(swap.incoming(), leader)) {
+                        table.issueEpoch(partition, leader, swap.replicas());
+                    }
+                });
+    }
+
+    /**
+     * The replicas that stay must be caught up: they are the quorum of the old set and of the new. One that is gone for
+     * good cannot be waited for. A move that is only for balance also keeps the partition in as many zones.
+     */
+    private boolean isSafe(Swap swap, Assignment assignment) {
+        if (!nodes.isStaying(swap.incoming()) || !nodes.health().isSteady(swap.incoming())) {
+            return false;
+        }
+        List<String> staying = assignment.replicas().stream()
+                .filter(id -> !id.equals(swap.outgoing()))
+                .toList();
+        if (!ring.contains(swap.outgoing()) && staying.stream().anyMatch(nodes::isGone)) {
+            return staying.stream().allMatch(id -> nodes.isLive(id) || nodes.isGone(id));
+        }
+        if (!staying.stream().allMatch(nodes::isCaughtUp)) {
+            return false;
+        }
+        return !ring.contains(swap.outgoing())
+                || (assignment.isActive()
+                        && nodes.isCaughtUp(swap.incoming())
+                        && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
+    }
+
+    private String leaderAfter(Swap swap, Assignment assignment, String head) {
+        List<String> holders = swap.replicas().stream()
+                .filter(id -> !id.equals(swap.incoming()) && nodes.isLive(id))
+                .toList();
+        if (holders.contains(head) && isFitToLead(head)) {
+            return head;
+        }
+        if (holders.contains(assignment.leader())) {
+            return assignment.leader();
+        }
+        return holders.stream().max(Comparator.comparing(nodes::isStaying)).orElse(swap.incoming());
+    }
+
+    private boolean isFitToLead(String nodeId) {
+        return nodes.isStaying(nodeId)
+                && nodes.isCaughtUp(nodeId)
+                && nodes.health().isSteady(nodeId);
+    }
+
+    private boolean reserve(String nodeId, String otherId) {
+        if (Math.max(moves.getOrDefault(nodeId, 0), moves.getOrDefault(otherId, 0)) >= MAX_MOVES_PER_NODE) {
+            return false;
+        }
+        moves.merge(nodeId, 1, Integer::sum);
+        moves.merge(otherId, 1, Integer::sum);
+        return true;
+    }
+}

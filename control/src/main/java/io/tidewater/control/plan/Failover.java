@@ -1,0 +1,104 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.control.state.Draft;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Gives a new epoch, on the same replicas, to each partition whose leader is down, restarted, leaving or cut off. */
+final class Failover {
+    private static final int QUORUM = Ring.REPLICAS / 2 + 1;
+
+    private final Draft draft;
+    private final Nodes nodes;
+
+    Failover(Draft draft, Nodes nodes) {
+        this.draft = draft;
+        this.nodes = nodes;
+    }
+
+    static Map<String, Integer> countLeaderships(Draft draft) {
+        Map<String, Integer> led = new HashMap<>();
+        for (Draft.Table table : draft.tables().values()) {
+            for (int partition = 0; partition < table.size(); partition++) {
+                led.merge(table.get(partition).leader(), 1, Integer::sum);
+            }
+        }
+        return led;
+    }
+
+    /** Returns whether a partition still needs another leader. */
+    boolean run() {
+        boolean unresolved = false;
+        Map<Assignment, Optional<List<String>>> verdicts = new HashMap<>();
+        for (Draft.Table table : draft.tables().values()) {
+            Map<String, Integer> given = new HashMap<>();
+            for (int partition = 0; partition < table.size(); partition++) {
+                Assignment assignment = table.get(partition);
+                Optional<List<String>> successors = verdicts.computeIfAbsent(assignment, this::successorsIfNeeded);
+                if (successors.isEmpty()) {
+                    continue;
+                }
+                Optional<String> next =
+                        successors.get().stream().min(Comparator.comparing(id -> given.getOrDefault(id, 0)));
+                if (next.isPresent()) {
+                    given.merge(next.get(), 1, Integer::sum);
+                    table.issueEpoch(partition, next.get(), assignment.replicas());
+                }
+                unresolved |= table.get(partition).epoch() == assignment.epoch();
+            }
+        }
+        return unresolved;
+    }
+
+    /** Empty if the leader can stay. Otherwise the equally good replicas to take over, of which there may be none. */
+    private Optional<List<String>> successorsIfNeeded(Assignment assignment) {
+        String leader = assignment.leader();
+        boolean working = nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment);
+        if (working && draft.member(leader).state() == Member.State.UP) {
+            return Optional.empty();
+        }
+        List<String> able = assignment.replicas().stream()
+                .filter(id -> nodes.isLive(id) && reachesQuorum(id, assignment))
+                .toList();
+        if (working) {
+            // A planned move must not turn a working partition into one that waits for a recovery.
+            boolean recoverable = assignment.replicas().stream().allMatch(nodes::isLive)
+                    || assignment.replicas().stream().filter(nodes::isCaughtUp).count() >= QUORUM;
+            able = able.stream()
+                    .filter(id -> recoverable && nodes.isStaying(id))
+                    .toList();
+        } else if (nodes.health().areNodesArriving()
+                && assignment.replicas().stream().noneMatch(nodes::isCaughtUp)
+                && !assignment.replicas().stream().allMatch(nodes::isLive)) {
+            // After a restart of all, recovery needs every replica, and the last to arrive should get its share.
+            able = List.of();
+        }
+        int best = able.stream().mapToInt(id -> fitness(id, assignment)).max().orElse(0);
+        return Optional.of(
+                able.stream().filter(id -> fitness(id, assignment) == best).toList());
+    }
+
+    private int fitness(String nodeId, Assignment assignment) {
+        return (nodes.isStaying(nodeId) ? 4 : 0)
+                + (nodes.isCaughtUp(nodeId) ? 2 : 0)
+                + (assignment.activeReplicas().contains(nodeId) ? 1 : 0);
+    }
+
+    private boolean isCutOff(String leader, Assignment assignment) {
+        return assignment.replicas().stream().anyMatch(id -> nodes.health().areCut(leader, id))
+                && !reachesQuorum(leader, assignment);
+    }
+
+    /** Whether this node could commit a start record. */
+    private boolean reachesQuorum(String nodeId, Assignment assignment) {
+        long reached = assignment.replicas().stream()
+                .filter(id -> nodes.isLive(id) && !nodes.health().areCut(nodeId, id))
+                .count();
+        return reached >= QUORUM;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.control.state.Draft;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.function.Predicate;
+
+/** What each node is fit for, by the draft and by its health. */
+record Nodes(Draft draft, Health health) {
+    boolean isRunning(Member member) {
+        return (member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
+                && health.isAnswering(member.id());
+    }
+
+    /** Whether its log can take part in a recovery now. */
+    boolean isLive(String nodeId) {
+        return matches(nodeId, member -> isRunning(member) && member.roles().contains(Member.Role.INGEST));
+    }
+
+    /** Live, and not about to leave. */
+    boolean isStaying(String nodeId) {
+        return isLive(nodeId) && matches(nodeId, member -> member.state() == Member.State.UP);
+    }
+
+    boolean isCaughtUp(String nodeId) {
+        return isLive(nodeId) && matches(nodeId, Member::caughtUp);
+    }
+
+    boolean isGone(String nodeId) {
+        return !matches(nodeId, member -> member.state() != Member.State.GONE);
+    }
+
+    /** Whether the run that an epoch was issued to may still use it. A new leader trusts nodes until they fail it. */
+    boolean holdsEpoch(Assignment assignment) {
+        return matches(
+                assignment.leader(),
+                member -> member.runId() == assignment.leaderRunId()
+                        && member.roles().contains(Member.Role.INGEST)
+                        && (member.state() == Member.State.UP || member.state() == Member.State.LEAVING));
+    }
+
+    /** A node without a zone is a failure domain of its own. */
+    String zoneOf(String nodeId) {
+        Member member = draft.members().get(nodeId);
+        return member == null || member.zone().isEmpty() ? "node " + nodeId : "zone " + member.zone();
+    }
+
+    long countZones(Collection<String> nodeIds) {
+        return nodeIds.stream().map(this::zoneOf).distinct().count();
+    }
+
+    private boolean matches(String nodeId, Predicate<Member> condition) {
+        Member member = draft.members().get(nodeId);
+        return member != null && condition.test(member);
+    }
+}

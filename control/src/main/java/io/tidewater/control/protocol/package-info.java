@@ -1,0 +1,2 @@
+/** Messages between a node and the controller's leader. */
+package io.tidewater.control.protocol;

@@ -1,0 +1,184 @@
+package io.tidewater.control.raft;
+
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.ControlState;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/**
+ * Applies committed changes. Ratis's one applying thread writes, and any thread reads.
+ *
+ * <p>A snapshot is a big-endian CRC32C followed by the encoded whole {@link Change}.
+ */
+final class Machine extends BaseStateMachine {
+    static final Message APPLIED = Message.valueOf("applied");
+
+    private static final Message OUT_OF_DATE = Message.valueOf("out of date");
+
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final Path incarnationFile;
+    private final Runnable onRoleChange;
+
+    private volatile ControlState state = ControlState.EMPTY;
+    private volatile long incarnation;
+    private volatile long lastChangeIndex = -1;
+
+    /** The incarnation has a file of its own because it must be known before the log is replayed. */
+    Machine(Path incarnationFile, Runnable onRoleChange) {
+        this.incarnationFile = incarnationFile;
+        this.onRoleChange = onRoleChange;
+    }
+
+    ControlState state() {
+        return state;
+    }
+
+    long incarnation() {
+        return incarnation;
+    }
+
+    long lastChangeIndex() {
+        return lastChangeIndex;
+    }
+
+    @Override
+    public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage) throws IOException {
+        getLifeCycle()
+                .startAndTransition(
+                        () -> {
+                            super.initialize(server, groupId, raftStorage);
+                            storage.init(raftStorage);
+                            if (Files.exists(incarnationFile)) {
+                                incarnation = ByteBuffer.wrap(readChecked(incarnationFile))
+                                        .getLong();
+                            }
+                            loadSnapshot();
+                        },
+                        IOException.class);
+    }
+
+    @Override
+    public void pause() {
+        if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+            getLifeCycle().transition(LifeCycle.State.PAUSED);
+        }
+    }
+
+    @Override
+    public void reinitialize() throws IOException {
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
+    }
+
+    @Override
+    public StateMachineStorage getStateMachineStorage() {
+        return storage;
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        Change change =
+                Change.decode(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        boolean current = change.baseVersion() == state.version();
+        if (current && change.version() != state.version()) {
+            advance(change.applyTo(state), entry.getIndex());
+        }
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+        return CompletableFuture.completedFuture(current ? APPLIED : OUT_OF_DATE);
+    }
+
+    @Override
+    public long takeSnapshot() throws IOException {
+        TermIndex last = getLastAppliedTermIndex();
+        File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+        writeChecked(file.toPath(), Change.whole(state).encode());
+        FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+        storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+        return last.getIndex();
+    }
+
+    @Override
+    public void notifyLeaderReady() {
+        onRoleChange.run();
+    }
+
+    @Override
+    public void notifyNotLeader(Collection<TransactionContext> pending) {
+        onRoleChange.run();
+    }
+
+    private void loadSnapshot() throws IOException {
+        SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+        if (snapshot != null) {
+            Change whole = Change.decode(readChecked(snapshot.getFile().getPath()));
+            advance(whole.applyTo(ControlState.EMPTY), snapshot.getIndex());
+            setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    private void advance(ControlState next, long index) {
+        if (next.incarnation() > incarnation) {
+            try {
+                writeChecked(
+                        incarnationFile,
+                        ByteBuffer.allocate(Long.BYTES)
+                                .putLong(next.incarnation())
+                                .array());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            incarnation = next.incarnation();
+        }
+        state = next;
+        lastChangeIndex = index;
+    }
+
+    private static void writeChecked(Path file, byte[] content) throws IOException {
+        try (DataOutputStream out = new DataOutputStream(new AtomicFileOutputStream(file.toFile()))) {
+            out.writeInt(checksum(content));
+            out.write(content);
+        }
+    }
+
+    private static byte[] readChecked(Path file) throws IOException {
+        try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
+            int expected = in.readInt();
+            byte[] content = in.readAllBytes();
+            if (checksum(content) != expected) {
+                throw new ChecksumException("The checksum of %s does not match".formatted(file), 0);
+            }
+            return content;
+        }
+    }
+
+    private static int checksum(byte[] content) {
+        CRC32C crc = new CRC32C();
+        crc.update(content);
+        return (int) crc.getValue();
+    }
+}

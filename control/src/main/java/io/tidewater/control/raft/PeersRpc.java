@@ -1,0 +1,181 @@
+package io.tidewater.control.raft;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.node.Peers;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries Ratis's messages over the nodes' own connections, so they need no port of their own and pass the same check
+ * of the cluster secret. Every message in either direction passes the {@link VoterGate}.
+ */
+final class PeersRpc implements RaftServerRpc {
+    static final Method<Envelope, Envelope> RAFT =
+            Method.of(110, "raft", Method.Lane.CONTROL, Envelope.class, Envelope.class);
+
+    private static final long CALL_MILLIS = 1_000;
+    private static final long SNAPSHOT_CALL_MILLIS = 10_000;
+
+    enum Kind {
+        VOTE,
+        APPEND,
+        SNAPSHOT
+    }
+
+    /** {@code inDoubt} is set on a vote from a voter that saw a majority of disks lost. */
+    record Envelope(Kind kind, byte[] protobuf, boolean inDoubt) {}
+
+    /** The last leader that this voter followed, and when it last heard from it. */
+    record Heard(String leader, long atNanos) {}
+
+    private final Peers peers;
+    private final VoterGate gate;
+    private final BooleanSupplier inDoubt;
+
+    private volatile @Nullable Heard heard;
+    private volatile long doubtfulTerm = -1;
+
+    PeersRpc(Peers peers, VoterGate gate, BooleanSupplier inDoubt) {
+        this.peers = peers;
+        this.gate = gate;
+        this.inDoubt = inDoubt;
+    }
+
+    @Nullable
+    Heard heard() {
+        return heard;
+    }
+
+    boolean gotDoubtfulVote(long term) {
+        return doubtfulTerm == term;
+    }
+
+    /** Hands a message from another voter to Ratis. It blocks while the log is synced. */
+    Envelope receive(Envelope message, String from, RaftServer server) throws IOException {
+        MessageLite reply = switch (message.kind()) {
+            case VOTE -> {
+                RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf());
+                requireMayVote(request);
+                // Ratis ignores the votes of empty logs, which would strand a sole survivor. The gate has
+                // made them safe.
+                yield server.requestVote(request).toBuilder().clearLastEntry().build();
+            }
+            case APPEND -> {
+                AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf());
+                follow(from, request.getLeaderTerm());
+                yield server.appendEntries(request);
+            }
+            case SNAPSHOT -> {
+                InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.protobuf());
+                follow(from, request.getLeaderTerm());
+                yield server.installSnapshot(request);
+            }
+        };
+        return new Envelope(message.kind(), reply.toByteArray(), message.kind() == Kind.VOTE && inDoubt.getAsBoolean());
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        requireMayVote(request);
+        Envelope reply = call(request.getServerRequest(), Kind.VOTE, request);
+        if (reply.inDoubt() && !request.getPreVote()) {
+            doubtfulTerm = request.getCandidateTerm();
+        }
+        return RequestVoteReplyProto.parseFrom(reply.protobuf());
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        return AppendEntriesReplyProto.parseFrom(
+                call(request.getServerRequest(), Kind.APPEND, request).protobuf());
+    }
+
+    @Override
+    public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) throws IOException {
+        return InstallSnapshotReplyProto.parseFrom(
+                call(request.getServerRequest(), Kind.SNAPSHOT, request).protobuf());
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        throw new IOException("The controller's leadership is never handed over, only won");
+    }
+
+    @Override
+    public RpcType getRpcType() {
+        return new PeersRpcType();
+    }
+
+    @Override
+    public InetSocketAddress getInetSocketAddress() {
+        return InetSocketAddress.createUnresolved("peers", 0);
+    }
+
+    // The node owns the connections and the addresses, so these have nothing to do.
+
+    @Override
+    public void start() {}
+
+    @Override
+    public void addRaftPeers(Collection<RaftPeer> added) {}
+
+    @Override
+    public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+    @Override
+    public void close() {}
+
+    private void follow(String leader, long term) throws IOException {
+        if (!gate.mayFollow(term)) {
+            throw new IOException("This voter has restarted, and cannot follow term %d yet".formatted(term));
+        }
+        heard = new Heard(leader, System.nanoTime());
+    }
+
+    private void requireMayVote(RequestVoteRequestProto request) throws IOException {
+        TermIndexProto end = request.getCandidateLastEntry();
+        if (!gate.mayVote(
+                request.getPreVote(), request.getCandidateTerm(), Standing.LogEnd.of(end.getTerm(), end.getIndex()))) {
+            throw new IOException("This voter has restarted, and cannot vote for that term and log");
+        }
+    }
+
+    private Envelope call(RaftRpcRequestProto header, Kind kind, MessageLite request) throws IOException {
+        try {
+            return peers.call(
+                            header.getReplyId().toStringUtf8(),
+                            RAFT,
+                            new Envelope(kind, request.toByteArray(), false),
+                            kind == Kind.SNAPSHOT ? SNAPSHOT_CALL_MILLIS : CALL_MILLIS)
+                    .get();
+        } catch (ExecutionException e) {
+            throw new IOException(TidewaterException.from(e).getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("Ratis is changing this voter's role", e);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+package io.tidewater.control.raft;
+
+import io.tidewater.control.state.ControlState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Peers;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a Ratis server on one folder. Any thread may call. */
+final class RaftMember implements AutoCloseable {
+    private static final RaftGroupId GROUP_ID =
+            RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tidewater-controller".getBytes(StandardCharsets.UTF_8)));
+
+    private final ClientId clientId = ClientId.randomId();
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final List<String> voters;
+    private final VoterGate gate;
+    private final Machine machine;
+    private final PeersRpc rpc;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+
+    RaftMember(String self, List<String> voters, Path directory, Peers peers, long snapshotEvery, Runnable onRoleChange)
+            throws IOException {
+        this.voters = voters;
+        gate = new VoterGate(self, voters);
+        machine = new Machine(directory.resolve("incarnation"), onRoleChange);
+        rpc = new PeersRpc(peers, gate, () -> gate.isInDoubt(machine.lastChangeIndex()));
+        Files.createDirectories(directory);
+        Parameters parameters = new Parameters();
+        parameters.put(PeersRpcType.RPC_PARAMETER, rpc, PeersRpc.class);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self))
+                .setGroup(RaftGroup.valueOf(
+                        GROUP_ID,
+                        voters.stream()
+                                .map(voter -> RaftPeer.newBuilder().setId(voter).build())
+                                .toList()))
+                .setStateMachine(machine)
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(properties(directory, snapshotEvery))
+                .setParameters(parameters)
+                .build();
+        try {
+            server.start();
+            division = server.getDivision(GROUP_ID);
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    VoterGate gate() {
+        return gate;
+    }
+
+    ControlState state() {
+        return machine.state();
+    }
+
+    PeersRpc.@Nullable Heard heard() {
+        return rpc.heard();
+    }
+
+    boolean isAlive() {
+        return division.getInfo().isAlive();
+    }
+
+    /** The term in which this voter leads and has applied all earlier terms' entries, or 0. */
+    long leadingTerm() {
+        long term = division.getInfo().getCurrentTerm();
+        boolean leading = division.getInfo().isLeaderReady()
+                && machine.getLastAppliedTermIndex().getTerm() == term;
+        return leading ? term : 0;
+    }
+
+    @Nullable
+    String leader() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null ? null : leader.toString();
+    }
+
+    boolean isInDoubt(long term) {
+        return gate.isInDoubt(machine.lastChangeIndex()) || rpc.gotDoubtfulVote(term);
+    }
+
+    Standing standing() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
+            last = snapshot.getTermIndex();
+        }
+        Map<String, Member> members = machine.state().members();
+        return new Standing(
+                Math.max(division.getInfo().getCurrentTerm(), gate.floorTerm()),
+                last == null ? Standing.LogEnd.EMPTY : Standing.LogEnd.of(last.getTerm(), last.getIndex()),
+                machine.incarnation(),
+                voters.stream()
+                        .filter(voter ->
+                                members.containsKey(voter) && members.get(voter).state() == Member.State.GONE)
+                        .toList());
+    }
+
+    PeersRpc.Envelope receive(PeersRpc.Envelope message, String from) throws IOException {
+        return rpc.receive(message, from, server);
+    }
+
+    /** Completes with whether the change is known to have been committed and applied. */
+    CompletableFuture<Boolean> propose(byte[] change) {
+        RaftClientRequest request = RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(lastCallId.incrementAndGet())
+                .setMessage(Message.valueOf(ByteString.copyFrom(change)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build();
+        try {
+            return server.submitClientRequestAsync(request)
+                    .handle((reply, failure) -> failure == null
+                            && reply.isSuccess()
+                            && reply.getMessage().getContent().equals(Machine.APPLIED.getContent()));
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.completedFuture(false);
+        }
+    }
+
+    /** Stands for election now, by the path that Ratis has for a leader to name its successor. */
+    void succeed(String leader) throws IOException {
+        Standing.LogEnd end = standing().end();
+        server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                        .setReplyId(server.getId().toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP_ID)))
+                .setLeaderLastEntry(TermIndex.valueOf(end.term(), end.index()).toProto())
+                .build());
+    }
+
+    @Override
+    public void close() throws IOException {
+        server.close();
+    }
+
+    private static RaftProperties properties(Path directory, long snapshotEvery) {
+        RaftProperties properties = new RaftProperties();
+        RaftConfigKeys.Rpc.setType(properties, new PeersRpcType());
+        RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+        // Ratis would shut down after a long pause of the process, and sit out elections for 10 s after a short one.
+        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
+
+        // A follower notices silence after one to two of these. A killed leader is noticed sooner, by its socket.
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(350));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(500));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(200));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(500));
+        RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
+
+        RaftServerConfigKeys.ThreadPool.setProxySize(properties, 1);
+        RaftServerConfigKeys.ThreadPool.setProxyCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
+        RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
+        RaftServerConfigKeys.ThreadPool.setClientSize(properties, 1);
+        RaftServerConfigKeys.ThreadPool.setClientCached(properties, false);
+
+        // A log that is damaged part way is just an old one, which the gate makes safe.
+        RaftServerConfigKeys.Log.setCorruptionPolicy(
+                properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
+        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+        RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+        RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("7MB"));
+        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEvery);
+        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+        return properties;
+    }
+
+    private static TimeDuration millis(long value) {
+        return TimeDuration.valueOf(value, TimeUnit.MILLISECONDS);
+    }
+}

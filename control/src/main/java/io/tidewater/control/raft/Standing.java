@@ -1,0 +1,25 @@
+package io.tidewater.control.raft;
+
+import java.util.List;
+
+/**
+ * What a voter has on its disk, as it tells the others.
+ *
+ * @param incarnation that its log belongs to, or 0 if it has not seen one
+ * @param gone the voters that its state shows an operator to have declared gone
+ */
+record Standing(long term, LogEnd end, long incarnation, List<String> gone) {
+    /** The last entry of a Raft log. Logs compare by it. */
+    record LogEnd(long term, long index) implements Comparable<LogEnd> {
+        static final LogEnd EMPTY = new LogEnd(0, -1);
+
+        static LogEnd of(long term, long index) {
+            return term == 0 ? EMPTY : new LogEnd(term, index);
+        }
+
+        @Override
+        public int compareTo(LogEnd other) {
+            return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+        }
+    }
+}

@@ -1,0 +1,336 @@
+package io.tidewater.control.raft;
+
+import io.tidewater.control.state.ControlState;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's seat in the Raft group. It starts Ratis, gathers the answers that the {@link VoterGate} needs, starts
+ * afresh from a disk that cannot be used, and calls an election as soon as the leader's process is found dead.
+ */
+public final class Voter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+
+    private static final Method<Empty, Standing> STANDING =
+            Method.of(111, "voter's standing", Method.Lane.CONTROL, Empty.class, Standing.class);
+
+    private static final long ROUND_MILLIS = 60;
+    private static final long ASK_MILLIS = 500;
+    private static final long REOPEN_MILLIS = 5_000;
+    private static final int MAX_QUEUED_MESSAGES = 64;
+
+    /**
+     * A term in which this voter leads.
+     *
+     * @param state with every change of earlier terms
+     * @param predecessor the leader that this voter last followed, if any, which was silent from {@code silentSinceNanos}
+     */
+    public record Term(
+            long number,
+            ControlState state,
+            boolean inDoubt,
+            @Nullable String predecessor,
+            long silentSinceNanos) {}
+
+    private final String self;
+    private final List<String> voters;
+    private final Path directory;
+    private final Peers peers;
+    private final long snapshotEvery;
+    private final Runnable onRoleChange;
+    private final ThreadPoolExecutor inbound = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGES),
+            Thread.ofPlatform().name("raft-inbound").daemon().factory());
+    /** Released when the connection to the leader breaks, and on close. */
+    private final Semaphore alarm = new Semaphore(0);
+
+    private final Thread watcher;
+
+    private volatile @Nullable RaftMember member;
+    private volatile String trouble = "this voter to read its log";
+    private volatile boolean closed;
+
+    public Voter(NodeContext context, List<String> voters, long snapshotEvery, Runnable onRoleChange) {
+        this.self = context.nodeId();
+        this.voters = voters;
+        this.directory = context.directory().resolve("control");
+        this.peers = context.peers();
+        this.snapshotEvery = snapshotEvery;
+        this.onRoleChange = onRoleChange;
+        watcher = Thread.ofPlatform().name("raft-watcher").daemon().unstarted(this::watch);
+    }
+
+    public void start() {
+        peers.serve(
+                STANDING, (_, _) -> CompletableFuture.completedFuture(running().standing()));
+        peers.serve(PeersRpc.RAFT, this::receive);
+        peers.onDisconnect(nodeId -> {
+            if (nodeId.equals(leader())) {
+                alarm.release();
+            }
+        });
+        watcher.start();
+    }
+
+    public @Nullable Term leadingTerm() {
+        RaftMember current = member;
+        long term = current == null ? 0 : current.leadingTerm();
+        if (current == null || term == 0) {
+            return null;
+        }
+        PeersRpc.Heard heard = current.heard();
+        return new Term(
+                term,
+                current.state(),
+                current.isInDoubt(term),
+                heard == null ? null : heard.leader(),
+                heard == null ? 0 : heard.atNanos());
+    }
+
+    public @Nullable String leader() {
+        RaftMember current = member;
+        return current == null ? null : current.leader();
+    }
+
+    /** What this voter waits for while it does not lead. */
+    public String waitingFor() {
+        return Objects.requireNonNullElse(
+                trouble(), leader() == null ? "the controller to elect a leader" : "the controller's leader to answer");
+    }
+
+    /** What keeps this voter from counting toward the quorum, if anything. */
+    public @Nullable String trouble() {
+        RaftMember current = member;
+        if (current == null) {
+            return trouble;
+        }
+        List<String> unheard = current.gate().waitingFor();
+        if (!unheard.isEmpty()) {
+            return "voters %s to answer, since the disk of %s may be old after its restart"
+                    .formatted(String.join(", ", unheard), self);
+        }
+        return current.gate().needsAnswers(current.standing().end())
+                ? "the log of voter %s to catch up".formatted(self)
+                : null;
+    }
+
+    /** Stops waiting for the answer of a voter that an operator has declared gone. */
+    public void excuse(String voter) {
+        RaftMember current = member;
+        if (current != null) {
+            current.gate().excuse(voter);
+        }
+    }
+
+    /** Completes with whether the change is known to have been applied. */
+    public CompletableFuture<Boolean> propose(byte[] change) {
+        RaftMember current = member;
+        return current == null ? CompletableFuture.completedFuture(false) : current.propose(change);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        alarm.release();
+        try {
+            watcher.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        inbound.shutdownNow();
+    }
+
+    private RaftMember running() {
+        RaftMember current = member;
+        if (current == null) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Voter %s is not running".formatted(self));
+        }
+        return current;
+    }
+
+    private CompletableFuture<PeersRpc.Envelope> receive(PeersRpc.Envelope message, String from) {
+        RaftMember current = running();
+        CompletableFuture<PeersRpc.Envelope> reply = new CompletableFuture<>();
+        try {
+            inbound.execute(() -> {
+                try {
+                    reply.complete(current.receive(message, from));
+                } catch (IOException | RuntimeException e) {
+                    reply.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, e.toString(), e));
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            throw new TidewaterException(
+                    ErrorCode.OVERLOADED, "Voter %s is behind with its messages".formatted(self), e);
+        }
+        return reply;
+    }
+
+    private void watch() {
+        while (!closed) {
+            try {
+                boolean outdated;
+                try (RaftMember opened = open()) {
+                    member = opened;
+                    outdated = attend(opened);
+                } finally {
+                    member = null;
+                }
+                if (outdated) {
+                    setAside("it is from before the cluster was restored");
+                }
+            } catch (IOException | RuntimeException e) {
+                trouble = "voter %s to be able to use %s: %s".formatted(self, directory, e);
+                LOG.error("The controller's voter has stopped, and will start again", e);
+                awaitAlarm(REOPEN_MILLIS);
+            }
+        }
+    }
+
+    /** Returns true if the log is from an earlier incarnation, and false on close. */
+    private boolean attend(RaftMember current) throws IOException {
+        while (!closed) {
+            if (!current.isAlive()) {
+                throw new IOException("Ratis has shut down, as it does when its disk fails");
+            }
+            if (current.gate().needsAnswers(current.standing().end())) {
+                Map<String, Standing> answers = askAll(current);
+                if (VoterGate.isOutdated(current.standing(), answers.values())) {
+                    return true;
+                }
+                current.gate().hear(answers);
+                awaitAlarm(ROUND_MILLIS);
+            } else {
+                watchLeader(current);
+            }
+        }
+        return false;
+    }
+
+    /** Keeps a connection open to the leader, since its breaking is the first sign of {@code kill -9}. */
+    private void watchLeader(RaftMember current) throws IOException {
+        String leader = current.leader();
+        if (leader == null || leader.equals(self)) {
+            awaitAlarm(2 * ROUND_MILLIS);
+            return;
+        }
+        peers.call(leader, STANDING, Empty.VALUE, ASK_MILLIS);
+        if (!awaitAlarm(ASK_MILLIS) || closed) {
+            return;
+        }
+        // A broken connection is not dialled again at once, and only a fresh refusal shows that the process is dead.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ROUND_MILLIS));
+        long askedAtNanos = System.nanoTime();
+        Map<String, Standing> answers = askAll(current);
+        PeersRpc.Heard heard = current.heard();
+        if (answers.containsKey(leader)
+                || answers.size() <= voters.size() / 2
+                || heard == null
+                || heard.atNanos() - askedAtNanos > 0) {
+            return;
+        }
+        String best = Collections.max(
+                        answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(Standing::end)))
+                .getKey();
+        if (best.equals(self) && !closed) {
+            LOG.info("The controller's leader {} refuses connections, so {} stands for election", leader, self);
+            current.succeed(leader);
+        }
+    }
+
+    /** By voter, in the order of their IDs. Those that do not answer are left out. */
+    private Map<String, Standing> askAll(RaftMember current) {
+        Map<String, CompletableFuture<Standing>> calls = new HashMap<>();
+        voters.stream()
+                .filter(voter -> !voter.equals(self))
+                .forEach(voter -> calls.put(voter, peers.call(voter, STANDING, Empty.VALUE, ASK_MILLIS)));
+        Map<String, Standing> answers = new TreeMap<>();
+        calls.forEach((voter, call) -> call.thenApply(Optional::of)
+                .exceptionally(_ -> Optional.empty())
+                .completeOnTimeout(Optional.empty(), ASK_MILLIS, TimeUnit.MILLISECONDS)
+                .join()
+                .ifPresent(standing -> answers.put(voter, standing)));
+        answers.put(self, current.standing());
+        return answers;
+    }
+
+    private RaftMember open() throws IOException {
+        try {
+            return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+        } catch (IOException | RuntimeException e) {
+            if (!isDamage(e)) {
+                throw e;
+            }
+            setAside("it is damaged: " + e);
+            return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+        }
+    }
+
+    /** Whether the files' content is at fault. A full disk, a lock or a missing right is no reason to give up a log. */
+    private static boolean isDamage(Throwable failure) {
+        Throwable root = failure;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return root instanceof ChecksumException
+                || root instanceof EOFException
+                || root instanceof CorruptedFileException
+                || root instanceof InvalidProtocolBufferException
+                || root instanceof NumberFormatException
+                || (root instanceof IllegalStateException && !(root instanceof OverlappingFileLockException));
+    }
+
+    /** The folder is kept for an operator to look at, and the voter goes on as one with an empty disk. */
+    private void setAside(String reason) throws IOException {
+        Path aside = Files.createTempDirectory(directory.getParent(), "control-unused-");
+        Files.move(directory, aside.resolve("control"), StandardCopyOption.ATOMIC_MOVE);
+        LOG.warn("The controller's log was moved to {}, since {}", aside, reason);
+    }
+
+    private boolean awaitAlarm(long millis) {
+        try {
+            boolean rang = alarm.tryAcquire(millis, TimeUnit.MILLISECONDS);
+            alarm.drainPermits();
+            return rang;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            closed = true;
+            return false;
+        }
+    }
+}

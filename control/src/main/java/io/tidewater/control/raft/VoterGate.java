@@ -1,0 +1,104 @@
+package io.tidewater.control.raft;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Keeps a restarted voter from breaking promises that its disk has forgotten. Raft assumes that a disk never goes back;
+ * an old or empty one would vote twice in a term, follow a deposed leader, or elect one that lacks committed entries.
+ *
+ * <p>So a voter takes no part until every other has told it its term and the end of its log. Whatever an earlier run
+ * promised, it promised to one of them. From then on it follows no leader below the highest term reported, and gives
+ * votes, its own included, only in later terms and only to a log as high as the highest reported.
+ *
+ * <p>Any thread may call.
+ */
+final class VoterGate {
+    private final String self;
+    private final List<String> voters;
+    private final Set<String> excused = new HashSet<>();
+
+    private List<String> unheard;
+    private boolean open;
+    private long floorTerm;
+    private Standing.LogEnd floorEnd = Standing.LogEnd.EMPTY;
+    private boolean majorityLost;
+
+    VoterGate(String self, List<String> voters) {
+        this.self = self;
+        this.voters = voters;
+        this.unheard = voters;
+    }
+
+    /** An operator has declared this voter's disk lost, so its answer is not waited for. */
+    synchronized void excuse(String voter) {
+        excused.add(voter);
+    }
+
+    /** Whether this voter's log is from before a restore, and so must never be compared with the others'. */
+    static boolean isOutdated(Standing standing, Collection<Standing> all) {
+        return standing.incarnation() != 0
+                && all.stream().anyMatch(other -> other.incarnation() > standing.incarnation());
+    }
+
+    /** Takes one round of answers, this voter's own among them. All were asked for after this run began. */
+    synchronized void hear(Map<String, Standing> answers) {
+        Map<String, Standing> current = new HashMap<>(answers);
+        current.values().removeIf(standing -> isOutdated(standing, answers.values()));
+        Standing highest = current.values().stream()
+                .max(Comparator.comparing(Standing::end))
+                .orElseThrow();
+        unheard = voters.stream()
+                .filter(voter -> !current.containsKey(voter))
+                .filter(voter -> voter.equals(self)
+                        || !(excused.contains(voter) || highest.gone().contains(voter)))
+                .toList();
+        if (!unheard.isEmpty()) {
+            return;
+        }
+        open = true;
+        current.values().forEach(standing -> floorTerm = Math.max(floorTerm, standing.term()));
+        // Each whole round is enough by itself. The latest counts, since an uncommitted entry may have been dropped.
+        floorEnd = highest.end();
+        long intact = current.values().stream()
+                .filter(standing -> !standing.end().equals(Standing.LogEnd.EMPTY))
+                .count();
+        majorityLost |= highest.incarnation() != 0 && voters.size() - intact > voters.size() / 2;
+    }
+
+    /** The voters that it still waits for. It is empty once the gate has opened. */
+    synchronized List<String> waitingFor() {
+        return open ? List.of() : unheard;
+    }
+
+    synchronized boolean needsAnswers(Standing.LogEnd ownEnd) {
+        return !open || ownEnd.compareTo(floorEnd) < 0;
+    }
+
+    synchronized long floorTerm() {
+        return floorTerm;
+    }
+
+    synchronized boolean mayFollow(long leaderTerm) {
+        return open && leaderTerm >= floorTerm;
+    }
+
+    /** A pre-vote binds no one, and its reply is how a candidate learns the term, so only its log is checked. */
+    synchronized boolean mayVote(boolean preVote, long term, Standing.LogEnd candidateEnd) {
+        return open && (preVote || term > floorTerm) && candidateEnd.compareTo(floorEnd) >= 0;
+    }
+
+    /**
+     * Whether even the highest log may lack committed entries, since a majority of disks was lost. That lasts until a
+     * change has committed beyond it, because a leader in doubt first of all leaps past the store's record.
+     */
+    synchronized boolean isInDoubt(long lastChangeIndex) {
+        majorityLost &= lastChangeIndex <= floorEnd.index();
+        return majorityLost;
+    }
+}

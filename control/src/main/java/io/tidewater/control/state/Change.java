@@ -1,0 +1,163 @@
+package io.tidewater.control.state;
+
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The difference between two states. It is the Raft log's entry, the news that nodes get, and, taken from the empty
+ * state, the snapshot. A null component is unchanged.
+ */
+public record Change(
+        long baseVersion,
+        long version,
+        long incarnation,
+        List<Member> members,
+        List<String> removedMembers,
+        List<TableChange> tables,
+        List<Long> droppedTables,
+        @Nullable List<String> ring,
+        @Nullable Map<String, String> credentials,
+        @Nullable Ledger ledger) {
+    private static final byte FORMAT_VERSION = 1;
+
+    public record TableChange(
+            long id,
+            @Nullable TableDefinition definition,
+            String committer,
+            long committerTerm,
+            List<Assigned> assigned) {}
+
+    /** Partitions that get the same assignment. Replica sets are few, so this is far shorter than one entry each. */
+    public record Assigned(Assignment assignment, List<Integer> partitions) {}
+
+    public static Change whole(ControlState state) {
+        return between(ControlState.EMPTY, state);
+    }
+
+    public static Change between(ControlState from, ControlState to) {
+        return new Change(
+                from.version(),
+                to.version(),
+                to.incarnation(),
+                to.members().values().stream()
+                        .filter(member -> !member.equals(from.members().get(member.id())))
+                        .toList(),
+                missing(from.members(), to.members()),
+                to.tables().values().stream()
+                        .filter(table -> !table.equals(
+                                from.tables().get(table.definition().id())))
+                        .map(table ->
+                                between(from.tables().get(table.definition().id()), table))
+                        .toList(),
+                missing(from.tables(), to.tables()),
+                ifChanged(from.ring(), to.ring()),
+                ifChanged(from.credentials(), to.credentials()),
+                ifChanged(from.ledger(), to.ledger()));
+    }
+
+    public static Change decode(byte[] bytes) {
+        if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+            throw new IllegalArgumentException("The controller's state is in a format that this release cannot read");
+        }
+        return Records.fromBytes(Arrays.copyOfRange(bytes, 1, bytes.length), Change.class);
+    }
+
+    public byte[] encode() {
+        byte[] body = Records.toBytes(this);
+        return ByteBuffer.allocate(1 + body.length)
+                .put(FORMAT_VERSION)
+                .put(body)
+                .array();
+    }
+
+    /** The result shares all that is unchanged with {@code base}. */
+    public ControlState applyTo(ControlState base) {
+        if (base.version() != baseVersion) {
+            throw new IllegalStateException(
+                    "A change to version %d cannot apply to version %d".formatted(baseVersion, base.version()));
+        }
+        Map<String, Member> newMembers = new HashMap<>();
+        members.forEach(member -> newMembers.put(member.id(), member));
+        Map<Long, TablePlacement> newTables = new HashMap<>();
+        tables.forEach(table ->
+                newTables.put(table.id(), apply(table, base.tables().get(table.id()))));
+        return new ControlState(
+                new ClusterState(
+                        version,
+                        incarnation,
+                        merge(base.members(), newMembers, removedMembers),
+                        merge(base.tables(), newTables, droppedTables)),
+                Objects.requireNonNullElse(ring, base.ring()),
+                Objects.requireNonNullElse(credentials, base.credentials()),
+                Objects.requireNonNullElse(ledger, base.ledger()));
+    }
+
+    private static TableChange between(@Nullable TablePlacement from, TablePlacement to) {
+        Map<Assignment, List<Integer>> partitions = new LinkedHashMap<>();
+        for (int partition = 0; partition < to.assignments().size(); partition++) {
+            Assignment assignment = to.assignments().get(partition);
+            if (from == null || !assignment.equals(from.assignments().get(partition))) {
+                partitions.computeIfAbsent(assignment, _ -> new ArrayList<>()).add(partition);
+            }
+        }
+        return new TableChange(
+                to.definition().id(),
+                from == null ? to.definition() : ifChanged(from.definition(), to.definition()),
+                to.committer(),
+                to.committerTerm(),
+                partitions.entrySet().stream()
+                        .map(entry -> new Assigned(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    private static TablePlacement apply(TableChange change, @Nullable TablePlacement base) {
+        TableDefinition definition = change.definition() != null
+                ? change.definition()
+                : Objects.requireNonNull(base).definition();
+        if (base != null && change.assigned().isEmpty()) {
+            return new TablePlacement(definition, base.assignments(), change.committer(), change.committerTerm());
+        }
+        Assignment[] assignments = base == null
+                ? new Assignment[definition.partitionCount()]
+                : base.assignments().toArray(Assignment[]::new);
+        for (Assigned assigned : change.assigned()) {
+            assigned.partitions().forEach(partition -> assignments[partition] = assigned.assignment());
+        }
+        return new TablePlacement(definition, List.of(assignments), change.committer(), change.committerTerm());
+    }
+
+    private static <K extends Comparable<K>, V> Map<K, V> merge(Map<K, V> base, Map<K, V> changed, List<K> removed) {
+        if (changed.isEmpty() && removed.isEmpty()) {
+            return base;
+        }
+        NavigableMap<K, V> merged = new TreeMap<>();
+        merged.putAll(base);
+        merged.putAll(changed);
+        removed.forEach(merged::remove);
+        return Collections.unmodifiableNavigableMap(merged);
+    }
+
+    private static <K> List<K> missing(Map<K, ?> from, Map<K, ?> to) {
+        return from.keySet().stream().filter(key -> !to.containsKey(key)).toList();
+    }
+
+    private static <T> @Nullable T ifChanged(T from, T to) {
+        return from.equals(to) ? null : to;
+    }
+}

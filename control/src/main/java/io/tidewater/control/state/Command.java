@@ -1,0 +1,57 @@
+package io.tidewater.control.state;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Something asked of the controller. The names of the kinds are stored. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+@JsonSubTypes({
+    @JsonSubTypes.Type(Command.Refresh.class),
+    @JsonSubTypes.Type(Command.CreateTable.class),
+    @JsonSubTypes.Type(Command.AlterTable.class),
+    @JsonSubTypes.Type(Command.DropTable.class),
+    @JsonSubTypes.Type(Command.SetCredential.class),
+    @JsonSubTypes.Type(Command.DeclareGone.class),
+    @JsonSubTypes.Type(Command.Drain.class),
+    @JsonSubTypes.Type(Command.Remove.class),
+    @JsonSubTypes.Type(Command.DiscardLogs.class)
+})
+public sealed interface Command {
+    /** A command that takes effect only once the object store has it. */
+    sealed interface Edit extends Command {}
+
+    record Refresh() implements Command {}
+
+    record CreateTable(TableDefinition table) implements Edit {}
+
+    record AlterTable(TableDefinition table) implements Edit {}
+
+    record DropTable(long tableId) implements Edit {}
+
+    /** A null value removes the credential. */
+    record SetCredential(String name, @Nullable String value) implements Edit {
+        public Map<String, String> applyTo(Map<String, String> credentials) {
+            Map<String, String> next = new TreeMap<>(credentials);
+            next.compute(name, (_, _) -> value);
+            return Collections.unmodifiableMap(next);
+        }
+
+        @Override
+        public String toString() {
+            return "SetCredential[" + name + "]";
+        }
+    }
+
+    record DeclareGone(String nodeId) implements Command {}
+
+    record Drain(String nodeId, boolean draining) implements Command {}
+
+    record Remove(String nodeId) implements Command {}
+
+    record DiscardLogs() implements Command {}
+}

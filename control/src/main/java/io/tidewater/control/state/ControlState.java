@@ -1,0 +1,46 @@
+package io.tidewater.control.state;
+
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * All that the controller replicates. It is immutable, and its maps iterate in key order.
+ *
+ * @param ring the ingest nodes that should hold replicas, in placement order; empty until the first table is made
+ */
+public record ControlState(ClusterState cluster, List<String> ring, Map<String, String> credentials, Ledger ledger) {
+    public static final ControlState EMPTY = new ControlState(ClusterState.UNKNOWN, List.of(), Map.of(), Ledger.EMPTY);
+
+    public long version() {
+        return cluster.version();
+    }
+
+    public long incarnation() {
+        return cluster.incarnation();
+    }
+
+    public Map<String, Member> members() {
+        return cluster.members();
+    }
+
+    public Map<Long, TablePlacement> tables() {
+        return cluster.tables();
+    }
+
+    public int highestEpoch() {
+        return tables().values().stream()
+                .flatMap(table -> table.assignments().stream())
+                .mapToInt(Assignment::epoch)
+                .max()
+                .orElse(0);
+    }
+
+    @Override
+    public String toString() {
+        return "ControlState[incarnation %d, version %d]".formatted(incarnation(), version());
+    }
+}

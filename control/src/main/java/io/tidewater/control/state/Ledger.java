@@ -1,0 +1,56 @@
+package io.tidewater.control.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's own bookkeeping. It is small, so a change carries it whole.
+ *
+ * @param epochCeiling no epoch above this is issued, and the store holds a ceiling at least as high
+ * @param logsDiscarded whether an operator has given up the logs of other incarnations
+ * @param pending the one edit on its way to the store. Whoever leads next finishes it
+ * @param finished the IDs of the latest edits, so that a retry is not taken for a new request
+ */
+public record Ledger(
+        int epochCeiling,
+        boolean logsDiscarded,
+        List<String> draining,
+        @Nullable Pending pending,
+        List<Long> finished) {
+    public static final Ledger EMPTY = new Ledger(0, false, List.of(), null, List.of());
+
+    private static final int MAX_FINISHED = 128;
+
+    public record Pending(long requestId, Command.Edit edit) {}
+
+    public Ledger withEpochCeiling(int value) {
+        return new Ledger(value, logsDiscarded, draining, pending, finished);
+    }
+
+    public Ledger withLogsDiscarded() {
+        return new Ledger(epochCeiling, true, draining, pending, finished);
+    }
+
+    public Ledger withDraining(String nodeId, boolean value) {
+        Set<String> next = new TreeSet<>(draining);
+        if (value) {
+            next.add(nodeId);
+        } else {
+            next.remove(nodeId);
+        }
+        return new Ledger(epochCeiling, logsDiscarded, List.copyOf(next), pending, finished);
+    }
+
+    public Ledger withPending(@Nullable Pending value) {
+        return new Ledger(epochCeiling, logsDiscarded, draining, value, finished);
+    }
+
+    public Ledger withFinished(long requestId) {
+        List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
+        next.add(requestId);
+        return new Ledger(epochCeiling, logsDiscarded, draining, null, List.copyOf(next));
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.control.store;
+
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What the store keeps of the controller's state. It includes the pending edit, as if that had finished.
+ *
+ * @param version of the state that it was taken from; a record is never replaced by one of a lower version
+ * @param epochCeiling no epoch above this has been issued
+ * @param droppedTables tables whose objects may still have to be deleted
+ * @param ingestNodes the nodes that may hold logs
+ */
+public record ClusterRecord(
+        int formatVersion,
+        long incarnation,
+        long version,
+        int epochCeiling,
+        List<TableDefinition> tables,
+        List<Long> droppedTables,
+        Map<String, String> credentials,
+        List<String> ingestNodes) {
+    public static final int FORMAT_VERSION = 1;
+
+    /** Stands for a store that has said definitely that it has no record. */
+    public static final ClusterRecord NONE =
+            new ClusterRecord(FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of());
+
+    /** A partition can fail over at least half this many times while the store is down. */
+    static final int EPOCH_HEADROOM = 20_000;
+
+    /** More changes than a cluster can make between two records, so a version is never used twice. */
+    private static final long VERSION_LEAP = 1L << 40;
+
+    public static ClusterRecord of(ControlState state) {
+        Map<Long, TableDefinition> tables = new TreeMap<>();
+        state.tables().forEach((id, table) -> tables.put(id, table.definition()));
+        Map<String, String> credentials = state.credentials();
+        List<Long> dropped = List.of();
+        Ledger.Pending pending = state.ledger().pending();
+        switch (pending == null ? null : pending.edit()) {
+            case Command.CreateTable(TableDefinition table) -> tables.put(table.id(), table);
+            case Command.AlterTable(TableDefinition table) -> tables.put(table.id(), table);
+            case Command.DropTable(long tableId) -> {
+                tables.remove(tableId);
+                dropped = List.of(tableId);
+            }
+            case Command.SetCredential edit -> credentials = edit.applyTo(credentials);
+            case null -> {}
+        }
+        int ceiling = state.ledger().epochCeiling();
+        return new ClusterRecord(
+                FORMAT_VERSION,
+                state.incarnation(),
+                state.version(),
+                state.highestEpoch() > ceiling - EPOCH_HEADROOM / 2 ? Math.addExact(ceiling, EPOCH_HEADROOM) : ceiling,
+                List.copyOf(tables.values()),
+                dropped,
+                credentials,
+                state.ring().stream().sorted().toList());
+    }
+
+    /** The same content, numbered above every version and epoch that can be in use. */
+    public ClusterRecord leap(long newIncarnation) {
+        return new ClusterRecord(
+                        formatVersion,
+                        newIncarnation,
+                        version,
+                        epochCeiling,
+                        tables,
+                        droppedTables,
+                        credentials,
+                        ingestNodes)
+                .renumber(
+                        newIncarnation == 1 && version == 0 ? 1 : version + VERSION_LEAP,
+                        Math.addExact(epochCeiling, EPOCH_HEADROOM));
+    }
+
+    public ClusterRecord renumber(long newVersion, int newEpochCeiling) {
+        return new ClusterRecord(
+                formatVersion,
+                incarnation,
+                newVersion,
+                newEpochCeiling,
+                tables,
+                droppedTables,
+                credentials,
+                ingestNodes);
+    }
+
+    /** Whether this record holds all that the other does, so that writing the other would add nothing. */
+    public boolean covers(ClusterRecord other) {
+        return epochCeiling >= other.epochCeiling
+                && (version >= other.version
+                        || renumber(other.version, other.epochCeiling).equals(other));
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterRecord[incarnation %d, version %d]".formatted(incarnation, version);
+    }
+}

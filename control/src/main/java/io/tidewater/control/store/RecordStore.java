@@ -1,0 +1,70 @@
+package io.tidewater.control.store;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and replaces the cluster record. Calls block, and fail with UNAVAILABLE if the store does not answer. */
+final class RecordStore {
+    static final String KEY = "cluster/record.json";
+
+    private static final long REQUEST_MILLIS = 10_000;
+    private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
+
+    /** A record and the ETag under which it can be replaced, which is null if the store has none. */
+    record Stored(ClusterRecord record, @Nullable String etag) {}
+
+    private final ObjectStore store;
+
+    RecordStore(ObjectStore store) {
+        this.store = store;
+    }
+
+    Stored read() {
+        return store.get(KEY, Deadline.afterMillis(REQUEST_MILLIS))
+                .map(object -> new Stored(parse(object.bytes()), object.etag()))
+                .orElse(new Stored(ClusterRecord.NONE, null));
+    }
+
+    /** Makes one attempt, and returns what the store holds afterwards, whoever wrote it. It fails if nothing changed. */
+    Stored replace(Stored current, ClusterRecord next) {
+        byte[] bytes;
+        try {
+            bytes = JSON.writeValueAsBytes(next);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return store.putIf(KEY, bytes, current.etag(), Deadline.afterMillis(REQUEST_MILLIS))
+                .map(etag -> new Stored(next, etag))
+                .orElseGet(() -> readBack(current));
+    }
+
+    private Stored readBack(Stored before) {
+        Stored after = read();
+        if (Objects.equals(after.etag(), before.etag())) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store did not take " + store.locationOf(KEY));
+        }
+        return after;
+    }
+
+    private ClusterRecord parse(byte[] bytes) {
+        try {
+            JsonNode tree = JSON.readTree(bytes);
+            if (tree.path("formatVersion").asInt() != ClusterRecord.FORMAT_VERSION) {
+                throw new IOException("it is not in format " + ClusterRecord.FORMAT_VERSION);
+            }
+            return JSON.treeToValue(tree, ClusterRecord.class);
+        } catch (IOException e) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(store.locationOf(KEY), e.getMessage()), e);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.await;
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DefinitionsTest extends ClusterFixture {
+    @Test
+    void aChangeIsInTheStoreAndOnEveryNodeWhenItReturns() {
+        nodes.start(VOTERS);
+        nodes.create(READINGS);
+
+        assertThat(nodes.catalog.definitions).containsEntry(11L, READINGS);
+        VOTERS.forEach(id ->
+                assertThat(nodes.cluster(id).state().findTable("READINGS")).isPresent());
+        assertThat(Tables.leaderCounts(nodes.current())).isEqualTo(Map.of("n1", 10L, "n2", 10L, "n3", 10L));
+
+        TableDefinition altered = Tables.withView(READINGS, "totals");
+        get(nodes.cluster("n2").alterTable(altered, soon()));
+        assertThat(nodes.catalog.definitions).containsEntry(11L, altered);
+        VOTERS.forEach(id ->
+                assertThat(nodes.cluster(id).state().findTableOfView("totals")).isPresent());
+
+        Cluster cluster = nodes.cluster("n3");
+        assertFails(cluster.alterTable(Tables.withView(READINGS, "late"), soon()), ErrorCode.UNAVAILABLE, "meanwhile");
+        assertFails(cluster.createTable(Tables.table(12, "Totals", 1), soon()), ErrorCode.INVALID_SQL, "View Totals");
+        assertFails(cluster.createTable(Tables.table(12, "none", 0), soon()), ErrorCode.INVALID_SQL, "partitions");
+
+        get(cluster.dropTable(11, soon()));
+        assertThat(nodes.catalog.dropped).containsExactly(11L);
+        VOTERS.forEach(id -> assertThat(nodes.cluster(id).state().tables()).isEmpty());
+        assertFails(cluster.dropTable(11, soon()), ErrorCode.NOT_FOUND, "11");
+    }
+
+    @Test
+    void ofRacingNamesakesExactlyOneIsCreated() {
+        startWithTable();
+        List<CompletableFuture<Boolean>> attempts = IntStream.range(0, 9)
+                .mapToObj(i -> nodes.cluster(VOTERS.get(i % 3))
+                        .createTable(Tables.table(100 + i, "same", 2), soon())
+                        .handle((_, failure) -> failure == null))
+                .toList();
+
+        assertThat(attempts.stream().filter(TestCluster::get)).hasSize(1);
+        assertThat(nodes.catalog.definitions).hasSize(2);
+    }
+
+    @Test
+    void aCreateOutlivesTheLeaderThatBeganIt() {
+        startWithTable();
+        String leader = nodes.leader();
+        nodes.catalog.failure = ErrorCode.UNAVAILABLE;
+        nodes.catalog.attempts.set(0);
+        CompletableFuture<Void> creating = nodes.cluster(
+                        nodes.votersOtherThan(leader).getFirst())
+                .createTable(Tables.table(12, "notes", 3), soon());
+        await("the catalog is asked", () -> nodes.catalog.attempts.get() > 0);
+        assertThat(nodes.current().findTable("notes")).isEmpty();
+
+        nodes.kill(leader);
+        nodes.catalog.failure = null;
+
+        get(creating);
+        assertThat(nodes.awaitLeaders().findTable("notes")).isPresent();
+    }
+
+    @Test
+    void aDefinitionThatTheCatalogRefusesHoldsNothingUp() {
+        startWithTable();
+        nodes.catalog.failure = ErrorCode.INVALID_SQL;
+        assertFails(
+                nodes.cluster("n1").createTable(Tables.table(12, "bad", 3), soon()), ErrorCode.INVALID_SQL, "will not");
+
+        nodes.catalog.failure = null;
+        nodes.create(Tables.table(13, "good", 3));
+        assertThat(nodes.current().tables()).containsOnlyKeys(11L, 13L);
+    }
+
+    @Test
+    void nothingIsAcknowledgedWhileTheStoreIsDown() {
+        startWithTable();
+        nodes.store.setDown(true);
+        assertFails(
+                nodes.part("n1").putCredential("a", "b", Deadline.afterMillis(1_000)),
+                ErrorCode.UNAVAILABLE,
+                "Gave up");
+        assertThat(nodes.part("n1").credentials()).isEmpty();
+
+        nodes.store.setDown(false);
+        get(nodes.part("n1").putCredential("key", "hash", soon()));
+        assertThat(nodes.part("n2").credentials()).containsEntry("key", "hash");
+        get(nodes.part("n3").removeCredential("key", soon()));
+        assertThat(nodes.part("n2").credentials()).doesNotContainKey("key");
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import org.junit.jupiter.api.Test;
+
+class FailoverTest extends ClusterFixture {
+    @Test
+    void theControllersOwnLeaderIsReplacedWithoutTheStoreAndGetsItsShareBack() {
+        ClusterState before = startWithTable();
+        nodes.store.setDown(true);
+        String leader = nodes.leader();
+
+        nodes.kill(leader);
+        ClusterState after = nodes.awaitLeaders();
+
+        assertThat(after.members().get(leader).state()).isEqualTo(Member.State.DOWN);
+        assertThat(after.table(11).committer()).isNotEqualTo(leader);
+        for (int partition = 0; partition < 30; partition++) {
+            Assignment old = before.table(11).assignments().get(partition);
+            if (old.leader().equals(leader)) {
+                assertThat(after.table(11).assignments().get(partition).epoch()).isGreaterThan(old.epoch());
+            }
+        }
+        nodes.start(leader);
+        nodes.awaitState("leaders are even", state -> Tables.leaderCounts(state).getOrDefault(leader, 0L) == 10);
+    }
+
+    @Test
+    void aRestartOfAllKeepsEverythingAndGivesNewEpochsAndTerms() {
+        TablePlacement before = startWithTable().table(11);
+        nodes.killAll();
+        nodes.store.setDown(true);
+        nodes.start(VOTERS);
+
+        ClusterState after = nodes.awaitLeaders();
+        assertThat(after.incarnation()).isEqualTo(1);
+        assertThat(after.table(11).definition()).isEqualTo(READINGS);
+        assertThat(after.table(11).committerTerm()).isGreaterThan(before.committerTerm());
+        for (int partition = 0; partition < 30; partition++) {
+            assertThat(after.table(11).assignments().get(partition).epoch())
+                    .isGreaterThan(before.assignments().get(partition).epoch());
+        }
+    }
+
+    @Test
+    void aLeavingNodeHandsOverAndAStoppingClusterDoesNotWait() {
+        startWithTable();
+        nodes.part("n2").leave(soon());
+        assertThat(Tables.leaderCounts(nodes.current())).containsOnlyKeys("n1", "n3");
+
+        Deadline deadline = soon();
+        nodes.part("n1").leave(deadline);
+        nodes.part("n3").leave(deadline);
+        assertThat(deadline.hasPassed()).isFalse();
+    }
+
+    @Test
+    void aNodeIsAddedDrainedAndRemoved() {
+        startWithTable();
+        assertFails(nodes.part("n1").drain("n2", soon()), ErrorCode.INVALID_REQUEST, "Add a node");
+        nodes.start("n4");
+        nodes.awaitState("n4 has its share", state -> Tables.leaderCounts(state).getOrDefault("n4", 0L) >= 6);
+        assertFails(nodes.part("n1").remove("n4", soon()), ErrorCode.INVALID_REQUEST, "still holds");
+        assertFails(nodes.part("n1").declareGone("n4", soon()), ErrorCode.INVALID_REQUEST, "is running");
+
+        get(nodes.part("n1").drain("n4", soon()));
+        nodes.awaitState(
+                "n4 is empty",
+                state -> Tables.assignments(state)
+                        .allMatch(assignment ->
+                                assignment.isActive() && !assignment.replicas().contains("n4")));
+        nodes.kill("n4");
+        nodes.awaitState("n4 is down", state -> state.members().get("n4").state() == Member.State.DOWN);
+        get(nodes.part("n1").remove("n4", soon()));
+
+        assertThat(nodes.current().members()).containsOnlyKeys(VOTERS);
+    }
+}

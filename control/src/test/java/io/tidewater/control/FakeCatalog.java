@@ -1,0 +1,44 @@
+package io.tidewater.control;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Records what the controller asks of the lake. */
+final class FakeCatalog implements DurableTables {
+    final Map<Long, TableDefinition> definitions = new ConcurrentHashMap<>();
+    final Map<Long, Long> incarnations = new ConcurrentHashMap<>();
+    final Set<Long> dropped = ConcurrentHashMap.newKeySet();
+    final AtomicInteger attempts = new AtomicInteger();
+    volatile ErrorCode failure;
+
+    @Override
+    public int define(TableDefinition table, long incarnation, Deadline deadline) {
+        attempts.incrementAndGet();
+        ErrorCode code = failure;
+        if (code != null) {
+            throw new TidewaterException(code, "The catalog will not take " + table.name());
+        }
+        definitions.merge(table.id(), table, (old, next) -> next.revision() > old.revision() ? next : old);
+        incarnations.merge(table.id(), incarnation, Math::max);
+        return 0;
+    }
+
+    @Override
+    public void drop(long tableId, Deadline deadline) {
+        dropped.add(tableId);
+    }
+
+    @Override
+    public List<PartitionState> loadState(long tableId, Deadline deadline) {
+        throw new AssertionError("The controller has no use for a partition's state");
+    }
+}

@@ -1,0 +1,88 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RestoreTest extends ClusterFixture {
+    @Test
+    void emptyDisksWaitForTheStoreAndThenRestoreAboveEveryEpoch() throws IOException {
+        startWithTable();
+        TableDefinition altered = Tables.withView(READINGS, "totals");
+        get(nodes.cluster("n1").alterTable(altered, soon()));
+        get(nodes.part("n1").putCredential("key", "hash", soon()));
+        nodes.create(Tables.table(12, "dropped", 1));
+        get(nodes.cluster("n1").dropTable(12, soon()));
+        TablePlacement before = nodes.current().table(11);
+        loseAllDisks();
+        nodes.store.setDown(true);
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "store is down");
+        assertThat(nodes.cluster("n1").state()).isEqualTo(ClusterState.UNKNOWN);
+
+        nodes.store.setDown(false);
+        ClusterState after = nodes.awaitLeaders();
+        assertThat(after.incarnation()).isGreaterThan(1);
+        assertThat(nodes.catalog.incarnations).containsEntry(11L, after.incarnation());
+        assertThat(after.tables()).containsOnlyKeys(11L);
+        assertThat(after.table(11).definition()).isEqualTo(altered);
+        assertThat(after.table(11).committerTerm()).isGreaterThan(before.committerTerm());
+        assertThat(Tables.assignments(after)).allMatch(assignment -> assignment.epoch() > 10_000);
+        assertThat(nodes.part("n1").credentials()).isEqualTo(Map.of("key", "hash"));
+    }
+
+    @Test
+    void survivingLogsBlockARestoreUntilTheyAreDiscarded() throws IOException {
+        startWithTable();
+        loseAllDisks();
+        nodes.logs.put("n2", 1L);
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "logs that survive on n2");
+        assertThat(nodes.catalog.incarnations).containsEntry(11L, 1L);
+
+        get(nodes.part("n3").discardLogs(soon()));
+        assertThat(nodes.awaitLeaders().incarnation()).isGreaterThan(1);
+    }
+
+    @Test
+    void aDiskFromBeforeARestoreIsSetAsideAndItsLogsKeepItOut() throws IOException {
+        startWithTable();
+        for (int i = 0; i < 20; i++) {
+            nodes.current();
+        }
+        nodes.killAll();
+        nodes.saveDisk("n3");
+        loseAllDisks();
+        nodes.start(VOTERS);
+        nodes.create(Tables.table(12, "notes", 3));
+        long incarnation = nodes.awaitLeaders().incarnation();
+        nodes.killAll();
+        nodes.putBackDisk("n3");
+        nodes.logs.put("n3", 1L);
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n3", "discard the logs on node n3");
+        get(nodes.part("n1").discardLogs(soon()));
+
+        ClusterState after = get(nodes.cluster("n3").refresh(soon()));
+        assertThat(after.incarnation()).isEqualTo(incarnation);
+        assertThat(after.tables()).containsOnlyKeys(11L, 12L);
+    }
+
+    private void loseAllDisks() throws IOException {
+        nodes.killAll();
+        for (String id : VOTERS) {
+            nodes.wipe(id);
+        }
+    }
+}

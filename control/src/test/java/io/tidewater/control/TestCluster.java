@@ -1,0 +1,197 @@
+package io.tidewater.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.testing.LoopbackNode;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** Nodes with real Ratis, sockets and folders. The first three are voters, and each acts as a healthy log would. */
+final class TestCluster implements AutoCloseable {
+    static final List<String> VOTERS = List.of("n1", "n2", "n3");
+
+    private record Running(LoopbackNode node, ControlPart part) {}
+
+    final MemoryObjectStore store = new MemoryObjectStore();
+    final FakeCatalog catalog = new FakeCatalog();
+    /** By node, the incarnation of the logs that it pretends to have. */
+    final Map<String, Long> logs = new ConcurrentHashMap<>();
+
+    private final Path root;
+    private final Map<String, String> settings = new HashMap<>();
+    private final Map<String, Integer> ports = new HashMap<>();
+    private final Map<String, Running> running = new TreeMap<>();
+
+    TestCluster(Path root) {
+        this.root = root;
+        settings.put(
+                "cluster.voters",
+                VOTERS.stream().map(id -> id + "@127.0.0.1:" + (port(id) - 1)).collect(Collectors.joining(",")));
+        settings.put("cluster.steady_after", "200ms");
+    }
+
+    static Deadline soon() {
+        return Deadline.afterMillis(30_000);
+    }
+
+    static <T> T get(CompletableFuture<T> future) {
+        return Deadline.afterMillis(60_000).await(future);
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        Deadline deadline = soon();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline.hasPassed()).as("gave up waiting until " + what).isFalse();
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    void set(String key, String value) {
+        settings.put(key, value);
+    }
+
+    void start(Collection<String> ids) {
+        ids.forEach(this::start);
+    }
+
+    void start(String id) {
+        LoopbackNode node = new LoopbackNode(id, root.resolve(id), settings, port(id));
+        long runId = node.context().runId();
+        Member self =
+                new Member(id, runId, node.address(), "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
+        ControlPart part =
+                ControlPart.start(node.context(), self, store, () -> catalog, () -> logs.getOrDefault(id, 0L));
+        part.cluster().subscribe(state -> {
+            logs.put(id, state.incarnation());
+            part.cluster().activate(Tables.awaitingActivation(state, runId));
+            part.cluster().reportCaughtUp(true);
+        });
+        running.put(id, new Running(node, part));
+    }
+
+    /** Closes the sockets first, so that the others see a crash. */
+    void kill(String id) {
+        Running node = running.remove(id);
+        node.node().close();
+        node.part().close();
+    }
+
+    void killAll() {
+        running.values().forEach(node -> node.node().close());
+        List.copyOf(running.keySet()).forEach(this::kill);
+    }
+
+    void wipe(String id) throws IOException {
+        FileUtils.deleteFully(root.resolve(id));
+        logs.remove(id);
+    }
+
+    void saveDisk(String id) throws IOException {
+        try (Stream<Path> files = Files.walk(root.resolve(id))) {
+            for (Path file : files.toList()) {
+                Files.copy(
+                        file, root.resolve(id + "-old").resolve(root.resolve(id).relativize(file)));
+            }
+        }
+    }
+
+    void putBackDisk(String id) throws IOException {
+        FileUtils.deleteFully(root.resolve(id));
+        Files.move(root.resolve(id + "-old"), root.resolve(id));
+    }
+
+    ControlPart part(String id) {
+        return running.get(id).part();
+    }
+
+    long runId(String id) {
+        return running.get(id).node().context().runId();
+    }
+
+    Cluster cluster(String id) {
+        return part(id).cluster();
+    }
+
+    ClusterState current() {
+        return get(cluster(running.keySet().iterator().next()).refresh(soon()));
+    }
+
+    String leader() {
+        current();
+        return part(running.keySet().iterator().next()).describe().leader();
+    }
+
+    List<String> votersOtherThan(String id) {
+        return VOTERS.stream().filter(voter -> !voter.equals(id)).toList();
+    }
+
+    void create(TableDefinition table) {
+        get(cluster(running.keySet().iterator().next()).createTable(table, soon()));
+    }
+
+    ClusterState awaitState(String what, Predicate<ClusterState> condition) {
+        AtomicReference<ClusterState> last = new AtomicReference<>();
+        await(what, () -> condition.test(last.updateAndGet(_ -> current())));
+        return last.get();
+    }
+
+    /** Until every partition is active under a leader whose run is alive. */
+    ClusterState awaitLeaders() {
+        return awaitState(
+                "every partition has a leader",
+                state -> Tables.assignments(state)
+                        .allMatch(assignment -> assignment.isActive()
+                                && running.containsKey(assignment.leader())
+                                && runId(assignment.leader()) == assignment.leaderRunId()));
+    }
+
+    void awaitWaitingFor(String id, String text) {
+        await(
+                id + " waits for " + text,
+                () -> String.valueOf(part(id).describe().waitingFor()).contains(text));
+    }
+
+    @Override
+    public void close() {
+        killAll();
+    }
+
+    private int port(String id) {
+        while (!ports.containsKey(id)) {
+            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                if (!ports.containsValue(port)) {
+                    ports.put(id, port);
+                }
+            } catch (IOException taken) {
+                // Draw another.
+            }
+        }
+        return ports.get(id);
+    }
+}
