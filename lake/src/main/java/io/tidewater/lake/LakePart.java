@@ -55,7 +55,7 @@ public final class LakePart implements AutoCloseable {
             FileCache cache,
             SealSource source,
             ParquetFiles parquet) {
-        LakeSettings settings = LakeSettings.of(node.settings());
+        LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
         this.versions = new NodeCatalog(new TableStore(store), cache, tasks, settings.manifestCacheBytes());

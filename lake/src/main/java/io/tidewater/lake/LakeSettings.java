@@ -17,6 +17,8 @@ public record LakeSettings(
         long graceMillis,
         long sweepIntervalMillis,
         long downNodeGraceMillis) {
+    private static final long MIN_TARGET_BYTES = 1 << 20;
+
     private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
             "seal.max_bytes", "64MiB", "A node seals a table's rows into a file once it leads this much of them.");
     private static final Setting<Long> SEAL_INTERVAL =
@@ -42,7 +44,8 @@ public record LakeSettings(
     private static final Setting<Long> TARGET_FILE_BYTES = Setting.bytes(
             "compaction.target_bytes",
             "512MiB",
-            "The most that one merge reads. A merged file of a quarter of this size is not merged again.");
+            "The most that one merge reads, and at most an eighth of the file cache."
+                    + " A merged file of a quarter of this size is not merged again.");
     private static final Setting<Long> GRACE = Setting.millis(
             "gc.grace", "60s", "How long an outside Iceberg reader can use a snapshot after a newer one is committed.");
     private static final Setting<Long> SWEEP_INTERVAL = Setting.millis(
@@ -71,7 +74,8 @@ public record LakeSettings(
         require(targetFileBytes >= 1 << 10, TARGET_FILE_BYTES, "at least 1KiB");
     }
 
-    public static LakeSettings of(Settings settings) {
+    /** A merge holds its inputs in the file cache, so a small cache lowers the target size. */
+    public static LakeSettings of(Settings settings, long cacheBytes) {
         return new LakeSettings(
                 settings.get(SEAL_MAX_BYTES),
                 settings.get(SEAL_INTERVAL),
@@ -80,7 +84,7 @@ public record LakeSettings(
                 settings.get(SNAPSHOT_RETENTION),
                 settings.get(COMPACTION_ENABLED),
                 settings.get(FAN_IN),
-                settings.get(TARGET_FILE_BYTES),
+                Math.min(settings.get(TARGET_FILE_BYTES), Math.max(MIN_TARGET_BYTES, cacheBytes / 8)),
                 settings.get(GRACE),
                 settings.get(SWEEP_INTERVAL),
                 settings.get(DOWN_NODE_GRACE));

@@ -109,6 +109,11 @@ public final class Committer implements AutoCloseable {
         return Deadline.afterMillis(2 * COMMIT_TIMEOUT_MILLIS).await(submit(change));
     }
 
+    /** Blocks, and fails if the store shows a later incarnation or term. */
+    public void confirmStanding() {
+        writer.confirmStanding(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
+    }
+
     private long step() {
         List<Request> batch = takeAll();
         if (batch.isEmpty()) {

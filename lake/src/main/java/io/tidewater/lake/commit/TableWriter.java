@@ -124,6 +124,11 @@ public final class TableWriter {
                 store.objects().locationOf(Keys.metadata(tableId, commit)));
     }
 
+    /** Blocks, and fails if the store shows that this writer has been replaced. Unlike the rest, any thread may call it. */
+    void confirmStanding(Deadline deadline) {
+        store.head(tableId, deadline).ifPresent(head -> requireStanding(head.pointer()));
+    }
+
     private void requireStanding(Pointer pointer) {
         if (pointer.incarnation() > incarnation) {
             throw new TidewaterException(

@@ -119,17 +119,13 @@ public final class SealQueue {
         return lastId;
     }
 
-    public boolean isWanted(long sealId) {
-        return find(sealId).isPresent();
-    }
-
     public void uploaded(long sealId, Change.Append append) {
         find(sealId).ifPresent(seal -> seal.uploaded = append);
     }
 
     /** The seal's file could not be made. */
     public void failed(long sealId, long nowMillis) {
-        if (isWanted(sealId)) {
+        if (find(sealId).isPresent()) {
             seals.removeIf(seal -> seal.id >= sealId);
             urgent = true;
             pausedUntilMillis = nowMillis + PROBE_MILLIS;

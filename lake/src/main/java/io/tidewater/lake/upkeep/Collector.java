@@ -30,6 +30,8 @@ final class Collector implements AutoCloseable {
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Tasks.nowMillis());
         if (!garbage.deletable(horizon, List.of()).isEmpty()) {
+            // A committer that is cut off from the controller may not know all the nodes that have to be asked.
+            duty.committer().confirmStanding();
             List<String> keys = garbage.deletable(horizon, pins.ask(horizon.version(), current.version()));
             keys.stream().gather(Gatherers.windowFixed(KEYS_PER_DELETE)).forEach(some -> {
                 duty.backgroundStore().delete(some, Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS));

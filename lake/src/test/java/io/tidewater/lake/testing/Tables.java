@@ -72,7 +72,7 @@ public final class Tables {
     }
 
     public static LakeSettings settings(String... pairs) {
-        return LakeSettings.of(new Settings(pairs(pairs)));
+        return LakeSettings.of(new Settings(pairs(pairs)), Long.MAX_VALUE);
     }
 
     public static ColumnBounds bounds(int fieldId, long lower, long upper) {

@@ -38,4 +38,9 @@ public interface FileCache {
 
     /** Says that an object is unlikely to be read again, so its copy can go once no lease holds it. */
     default void forget(String key, long sizeBytes) {}
+
+    /** The most that it holds, leased files included. */
+    default long capacityBytes() {
+        return Long.MAX_VALUE;
+    }
 }
