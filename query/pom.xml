@@ -36,6 +36,11 @@
       <version>${lucene.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-analysis-common</artifactId>
+      <version>${lucene.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-spi</artifactId>
       <version>${project.version}</version>

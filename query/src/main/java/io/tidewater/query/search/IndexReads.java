@@ -1,0 +1,60 @@
+package io.tidewater.query.search;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.sql.extension.Searches;
+import io.tidewater.query.stage.Concatenation;
+import io.tidewater.query.stage.Expiry;
+import io.tidewater.query.stage.PieceReader;
+import io.tidewater.query.stage.RawRows;
+import io.tidewater.query.stage.Selection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows at a cut that match a search: in an index's pieces, and by testing each row that those do not cover. */
+public final class IndexReads implements Searches {
+    private final PieceReader pieces;
+    private final RawRows raw;
+
+    public IndexReads(PieceReader pieces, RawRows raw) {
+        this.pieces = pieces;
+        this.raw = raw;
+    }
+
+    @Override
+    public BatchStream matches(Read read, Deadline deadline) {
+        // A malformed search is refused here, before any node could take it for a failure of its own.
+        SearchParser.parse(read.query());
+        List<ResultColumn> columns = Results.columnsOf(read.columns());
+        Expiry expiry =
+                Expiry.of(read.table().timeColumn().orElse(null), read.cut().retentionFloorMicros());
+        Selection selection = new Selection(read.columns(), read.filters(), expiry, read.query());
+        PieceReader.Read indexed = pieces.read(read.index().id(), read.cut(), selection, columns, deadline);
+        return new Concatenation(indexed.rows()).add(() -> test(read, indexed.uncovered(), deadline));
+    }
+
+    private @Nullable BatchStream test(Read read, PositionRanges ranges, Deadline deadline) {
+        Column text = read.table().schema().find(read.index().fieldId()).orElseThrow();
+        List<Column> inputs = Stream.concat(read.columns().stream(), Stream.of(text))
+                .map(IndexKind::plainlyNamed)
+                .distinct()
+                .toList();
+        String sql = "SELECT %s FROM %s WHERE matches(%s, $1)"
+                .formatted(
+                        read.columns().stream()
+                                .map(column -> IndexKind.plainlyNamed(column).name())
+                                .collect(Collectors.joining(", ")),
+                        RawRows.INPUT,
+                        IndexKind.plainlyNamed(text).name());
+        Statement statement = new Statement(sql, List.of(read.query()), Map.of());
+        return raw.compute(statement, read.cut(), ranges, inputs, read.filters(), deadline);
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A retention floor as it applies to the rows of pieces. Rows without a time never expire.
+ *
+ * @param lowestKept in the column's own unit: days or microseconds
+ */
+public record Expiry(int fieldId, long lowestKept) {
+    public static final Expiry NONE = new Expiry(0, Long.MIN_VALUE);
+
+    public static Expiry of(@Nullable Column time, long floorMicros) {
+        if (time == null || floorMicros == Cut.NO_FLOOR) {
+            return NONE;
+        }
+        return new Expiry(time.fieldId(), Math.ceilDiv(floorMicros, microsPerUnit(time.type())));
+    }
+
+    private static long microsPerUnit(ColumnType time) {
+        return time.kind() == ColumnType.Kind.DATE ? TimeUnit.DAYS.toMicros(1) : 1;
+    }
+
+    boolean removesAll(Bounds bounds) {
+        return bounds.high(fieldId) < lowestKept && !bounds.mayHaveNulls(fieldId);
+    }
+
+    boolean mayRemoveSome(Bounds bounds) {
+        return bounds.low(fieldId) < lowestKept;
+    }
+
+    boolean keeps(ColumnVector time, int row) {
+        return time.isNull(row) || Bounds.valueAt(time, row) >= lowestKept;
+    }
+}

@@ -1,0 +1,147 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's share of one read. It decides at once which ranges it answers for, and then opens saved pieces one at a time,
+ * so a read of a long history need not fit in the file cache.
+ */
+final class PieceCursor implements AutoCloseable {
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** @param only null for the whole piece */
+    private record Part(Supplier<Piece> open, @Nullable PositionRanges only) {}
+
+    private final ReadProtocol.Open request;
+    private final Function<Manifest.Entry, Piece> openSaved;
+    private final Function<Piece, Candidates> finder;
+    private final boolean divisible;
+    private final Manifest manifest;
+    private final List<Piece> unsaved;
+    private final Deque<Part> parts = new ArrayDeque<>();
+
+    private PositionRanges savedLeftOut = PositionRanges.EMPTY;
+    private PositionRanges tailCovered = PositionRanges.EMPTY;
+    private @Nullable Piece current;
+    private @Nullable PieceScan scan;
+    private boolean closed;
+
+    /** @param pieceColumns those that the stage's pieces have */
+    PieceCursor(Stage stage, List<Column> pieceColumns, SavedPieces saved, ReadProtocol.Open request) {
+        Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        this.request = request;
+        this.openSaved = entry -> open(stage, saved, entry, deadline);
+        this.finder = stage.kind().finder(request.selection());
+        this.divisible = pieceColumns.contains(Column.POSITION);
+        StageState.Snapshot snapshot = stage.state().snapshot();
+        this.manifest = snapshot.manifest();
+        this.unsaved = new ArrayList<>(snapshot.unsaved());
+    }
+
+    private static Piece open(Stage stage, SavedPieces saved, Manifest.Entry entry, Deadline deadline) {
+        try {
+            return saved.open(entry, deadline);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            // Usually it was merged away and the reader's manifest is old. Then this edit does not apply.
+            stage.commit(new Edit.Lose(entry.key()));
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A piece was replaced while it was being read", e);
+        }
+    }
+
+    /** Chooses the pieces and reads the first page. */
+    synchronized ReadProtocol.Opened begin(long cursorId) {
+        request.saved().forEach(this::planSaved);
+        unsaved.forEach(this::planUnsaved);
+        Manifest newer = manifest.version() > request.manifestVersion() ? manifest : null;
+        return new ReadProtocol.Opened(savedLeftOut, tailCovered, newer, next(cursorId));
+    }
+
+    private void planSaved(Manifest.Entry entry) {
+        long[] cut = request.cut();
+        PositionRanges only = null;
+        if (cut != null) {
+            try (Piece piece = openSaved.apply(entry)) {
+                if (!piece.ranges().liesWithin(cut)) {
+                    only = piece.ranges().intersect(PositionRanges.between(new long[cut.length], cut));
+                }
+            }
+        }
+        if (only == null || (divisible && !only.isEmpty())) {
+            parts.add(new Part(() -> openSaved.apply(entry), only));
+        } else {
+            savedLeftOut = savedLeftOut.plus(only);
+        }
+    }
+
+    private void planUnsaved(Piece piece) {
+        PositionRanges outside = piece.ranges().minus(request.tail());
+        if (piece.floorMicros() > request.floorMicros() || !(outside.isEmpty() || divisible)) {
+            return;
+        }
+        PositionRanges used =
+                outside.isEmpty() ? piece.ranges() : piece.ranges().minus(outside);
+        tailCovered = tailCovered.plus(used);
+        if (!used.isEmpty() && request.selection().mayMatch(piece.bounds())) {
+            parts.add(new Part(piece::retain, outside.isEmpty() ? null : used));
+        }
+    }
+
+    synchronized ReadProtocol.Page next(long cursorId) {
+        if (closed) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The read was cancelled");
+        }
+        BatchBuilder page = new BatchBuilder(request.selection().columns());
+        boolean more = true;
+        while (more && page.sizeBytes() < PAGE_BYTES) {
+            more = (scan != null && scan.addNextBlockTo(page)) || openNextPart();
+        }
+        ColumnBatch rows = page.rowCount() == 0 ? null : page.build();
+        return new ReadProtocol.Page(rows, more ? cursorId : ReadProtocol.NO_MORE);
+    }
+
+    private boolean openNextPart() {
+        closeCurrent();
+        Part part = parts.poll();
+        if (part == null) {
+            return false;
+        }
+        Piece piece = part.open.get();
+        current = piece;
+        if (piece.rowCount() > 0) {
+            scan = new PieceScan(piece, request.selection(), finder.apply(piece), part.only);
+        }
+        return true;
+    }
+
+    private void closeCurrent() {
+        scan = null;
+        if (current != null) {
+            current.close();
+            current = null;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        closeCurrent();
+        unsaved.forEach(Piece::close);
+        unsaved.clear();
+    }
+}

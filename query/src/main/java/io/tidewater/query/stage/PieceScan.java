@@ -1,0 +1,92 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the selected rows out of one piece, block by block. One thread uses it, and holds the piece meanwhile. */
+final class PieceScan {
+    private final Piece piece;
+    private final Selection selection;
+    private final Candidates candidates;
+    private final @Nullable PositionRanges only;
+    private int nextBlock;
+
+    /** @param only if given, just the rows at these positions, which the piece must record */
+    PieceScan(Piece piece, Selection selection, Candidates candidates, @Nullable PositionRanges only) {
+        this.piece = piece;
+        this.selection = selection;
+        this.candidates = candidates;
+        this.only = only;
+    }
+
+    /** Adds the wanted rows, if any, of the next block that may have some. It returns false if there is no such block. */
+    boolean addNextBlockTo(BatchBuilder out) {
+        while (nextBlock < piece.blocks().size()) {
+            Piece.Block block = piece.blocks().get(nextBlock++);
+            if (selection.mayMatch(block.bounds())
+                    && candidates.firstFrom(block.firstRow()) < block.firstRow() + block.rowCount()) {
+                ColumnBatch batch = piece.read(block);
+                int[] rows = new int[block.rowCount()];
+                int count = select(block, batch, rows);
+                for (int index = 0; count > 0 && index < out.columnCount(); index++) {
+                    copy(batch, rows, count, out.column(index));
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int select(Piece.Block block, ColumnBatch batch, int[] rows) {
+        int count = 0;
+        int end = block.firstRow() + block.rowCount();
+        for (int row = candidates.firstFrom(block.firstRow()); row < end; row = candidates.firstFrom(row + 1)) {
+            rows[count++] = row - block.firstRow();
+        }
+        count = Sieve.narrow(selection.filters(), batch, rows, count);
+        Expiry expiry = selection.expiry();
+        if (expiry.mayRemoveSome(block.bounds()) && batch.indexOf(expiry.fieldId()) >= 0) {
+            ColumnVector time = batch.column(batch.indexOf(expiry.fieldId()));
+            count = Sieve.keep(rows, count, row -> expiry.keeps(time, row));
+        }
+        PositionRanges ranges = only;
+        if (ranges != null) {
+            ColumnVector partitions = batch.column(batch.indexOf(Column.PARTITION.fieldId()));
+            ColumnVector positions = batch.column(batch.indexOf(Column.POSITION.fieldId()));
+            count = Sieve.keep(rows, count, row -> ranges.contains(partitions.intAt(row), positions.longAt(row)));
+        }
+        return count;
+    }
+
+    private void copy(ColumnBatch batch, int[] rows, int count, ColumnBuilder out) {
+        int index = batch.indexOf(out.column().fieldId());
+        if (index < 0) {
+            if (out.column().fieldId() <= piece.lastFieldId()) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "Column %s was dropped before a piece was made"
+                                .formatted(out.column().name()));
+            }
+            for (int row = 0; row < count; row++) {
+                out.addNull();
+            }
+            return;
+        }
+        ColumnVector source = batch.column(index);
+        for (int first = 0; first < count; ) {
+            int last = first;
+            while (last + 1 < count && rows[last + 1] == rows[last] + 1) {
+                last++;
+            }
+            out.addRows(source, rows[first], rows[last] + 1);
+            first = last + 1;
+        }
+    }
+}

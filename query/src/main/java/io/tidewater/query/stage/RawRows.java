@@ -1,0 +1,82 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.scan.Scans;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
+public final class RawRows {
+    /** The name by which a statement reads the rows. */
+    public static final String INPUT = "raw";
+
+    /** Up to these sizes, sending the rows to one statement here costs less than a statement on every node. */
+    private static final long MAX_SENT_ROWS = 2_000;
+
+    private static final long MAX_SENT_ROWS_BEFORE_LOOKUP = 1_000_000;
+
+    private final Engine engine;
+    private final Scans scans;
+    private final LongAdder largeScans;
+
+    public RawRows(Neighbours parts) {
+        this.engine = parts.engine();
+        this.scans = parts.scans();
+        this.largeScans = parts.node()
+                .metrics()
+                .counter(
+                        "piece_read_scans_total",
+                        "Reads of views and search indexes that ran SQL over raw rows on other nodes");
+    }
+
+    /**
+     * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
+     *
+     * @return null if there is sure to be no row
+     */
+    public @Nullable BatchStream compute(
+            Statement statement,
+            Cut cut,
+            PositionRanges ranges,
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            Deadline deadline) {
+        if (ranges.isEmpty()) {
+            return null;
+        }
+        boolean isLookup = filters.stream().anyMatch(filter -> !filter.anyOf().isEmpty());
+        if (!hasAtMost(ranges, isLookup ? MAX_SENT_ROWS_BEFORE_LOOKUP : MAX_SENT_ROWS)) {
+            largeScans.increment();
+            ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, statement);
+            return scans.scan(new ScanRequest(cut, ranges, columns, filters, fragment), deadline);
+        }
+        List<ColumnBatch> rows = scans.scan(new ScanRequest(cut, ranges, columns, filters, null), deadline)
+                .drain();
+        if (rows.isEmpty()) {
+            return null;
+        }
+        Input input = new Input.Batches(Results.columnsOf(columns), rows);
+        return engine.run(new Statement(statement.sql(), statement.parameters(), Map.of(INPUT, input)), deadline);
+    }
+
+    private static boolean hasAtMost(PositionRanges ranges, long maxRows) {
+        long left = maxRows;
+        for (int range = 0; range < ranges.size() && left >= 0; range++) {
+            left -= ranges.through(range) - ranges.after(range);
+        }
+        return left >= 0;
+    }
+}

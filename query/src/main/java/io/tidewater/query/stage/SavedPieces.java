@@ -1,0 +1,128 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Moves pieces to the store and back through the file cache, and keeps those in use open. Any thread may call. */
+final class SavedPieces implements AutoCloseable {
+    private static final long IDLE_MILLIS = 20_000;
+    private static final int MAX_OPEN = 1_024;
+    private static final long UPLOAD_MILLIS = 120_000;
+
+    private record Open(Piece piece, long usedNanos) {}
+
+    private final String nodeId;
+    private final ObjectStore store;
+    private final FileCache cache;
+    private final long maxOpenBytes;
+    private final Duty closingIdle;
+
+    /** By key, least recently used first. */
+    private final Map<String, Open> open = new LinkedHashMap<>();
+
+    private long openBytes;
+
+    SavedPieces(Neighbours parts, Workers workers) {
+        this.nodeId = parts.node().nodeId();
+        this.store = parts.store().at(ObjectStore.Priority.BACKGROUND);
+        this.cache = parts.cache();
+        this.maxOpenBytes = parts.node().settings().get(StageSettings.OPEN_BYTES);
+        this.closingIdle =
+                new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
+    }
+
+    Manifest.Entry upload(Piece piece, String key) throws IOException {
+        Path file = cache.scratchFile();
+        try {
+            piece.copyTo(file);
+            store.putFile(key, file, Deadline.afterMillis(UPLOAD_MILLIS));
+            cache.adopt(key, file);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+        return new Manifest.Entry(key, piece.sizeBytes(), nodeId, piece.bounds());
+    }
+
+    /** The caller closes the piece. It fails with NOT_FOUND if the object is gone or damaged. */
+    Piece open(Manifest.Entry entry, Deadline deadline) {
+        Piece known = use(entry.key(), null);
+        if (known != null) {
+            return known;
+        }
+        FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
+        Piece piece = Piece.map(lease.path(), null, lease::close);
+        Piece raced = use(entry.key(), piece);
+        trim(IDLE_MILLIS);
+        closingIdle.wakeAfter(IDLE_MILLIS);
+        if (raced == null) {
+            return piece;
+        }
+        piece.close();
+        return raced;
+    }
+
+    /** Gives back the local disk of a piece that has been replaced, once its readers are done. */
+    void forget(Manifest.Entry entry) {
+        Open known;
+        synchronized (this) {
+            known = open.remove(entry.key());
+            openBytes -= known == null ? 0 : known.piece.sizeBytes();
+        }
+        if (known != null) {
+            known.piece.close();
+        }
+        cache.forget(entry.key(), entry.sizeBytes());
+    }
+
+    /** Returns the piece that was open under this key, retained, or else keeps the one offered and returns null. */
+    private synchronized @Nullable Piece use(String key, @Nullable Piece offered) {
+        Open known = open.remove(key);
+        if (known != null) {
+            open.put(key, new Open(known.piece, System.nanoTime()));
+            return known.piece.retain();
+        }
+        if (offered != null) {
+            open.put(key, new Open(offered.retain(), System.nanoTime()));
+            openBytes += offered.sizeBytes();
+        }
+        return null;
+    }
+
+    /** Returns whether any piece stays open. */
+    private boolean trim(long idleMillis) {
+        List<Piece> closing = new ArrayList<>();
+        boolean anyLeft;
+        synchronized (this) {
+            long usedBeforeNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(idleMillis);
+            for (Iterator<Open> oldest = open.values().iterator(); oldest.hasNext(); ) {
+                Open next = oldest.next();
+                if (next.usedNanos - usedBeforeNanos > 0 && openBytes <= maxOpenBytes && open.size() <= MAX_OPEN) {
+                    break;
+                }
+                oldest.remove();
+                openBytes -= next.piece.sizeBytes();
+                closing.add(next.piece);
+            }
+            anyLeft = !open.isEmpty();
+        }
+        closing.forEach(Piece::close);
+        return anyLeft;
+    }
+
+    @Override
+    public void close() {
+        closingIdle.close();
+        trim(0);
+    }
+}

@@ -1,0 +1,181 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.stage.DerivedStages;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One view or index on this node: its state, and the duties that work on it. Any thread may call. */
+final class Stage implements CatchUp.Listener, AutoCloseable {
+    private static final long UPKEEP_MILLIS = 500;
+
+    private final StageId id;
+    private final PieceKind kind;
+    private final Neighbours parts;
+    private final Runnable onAdvance;
+    private final StageState state;
+    private final Manifests manifests;
+    private final CatchUp catchUp;
+    private final long deleteAfterMillis;
+
+    private final Duty loading;
+    private final Duty following;
+    private final Duty catchingUp;
+    private final Duty shortening;
+    private final Duty saving;
+    private final Duty merging;
+    private final Duty collecting;
+
+    private volatile boolean isCommitter;
+
+    /** @param reachedBefore by partition, progress that was reported before and must not be taken back */
+    Stage(
+            long tableId,
+            PieceKind.Binding binding,
+            long[] reachedBefore,
+            Keeper.Shared shared,
+            Workers workers,
+            Runnable onAdvance) {
+        this.id = new StageId(tableId, binding.storageId());
+        this.kind = binding.kind();
+        this.parts = shared.parts();
+        this.onAdvance = onAdvance;
+        this.state = new StageState(reachedBefore);
+        this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
+        this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
+        PieceMaker maker = new PieceMaker(tableId, kind, parts);
+        History history = new History(kind, maker, parts);
+        this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
+        Follower follower = new Follower(tableId, kind, parts.hotTier(), state, maker, catchUp, this::append);
+        Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
+        Collector collector = new Collector(id, new Listing(parts.store()), state, this::commit, deleteAfterMillis);
+
+        String name = binding.stageName();
+        long stepMillis = parts.node().settings().get(StageSettings.STEP);
+        long upkeepMillis = Math.min(UPKEEP_MILLIS, parts.node().settings().get(StageSettings.SAVE_INTERVAL));
+        this.loading = new Duty("Loading " + name, workers, 0, this::load);
+        this.following = new Duty("Updating " + name, workers, stepMillis, follower);
+        this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
+        this.shortening = new Duty("Merging new pieces of " + name, workers, upkeepMillis, keeper::shortenChain);
+        this.saving = new Duty("Saving " + name, workers, upkeepMillis, keeper::save);
+        this.merging = new Duty("Merging saved pieces of " + name, workers, upkeepMillis, keeper::mergeSaved);
+        this.collecting = new Duty("Deleting old pieces of " + name, workers, deleteAfterMillis, collector);
+    }
+
+    StageId id() {
+        return id;
+    }
+
+    PieceKind kind() {
+        return kind;
+    }
+
+    StageState state() {
+        return state;
+    }
+
+    /** Called with each new placement of the table, the first of which starts the stage. */
+    void follow(TablePlacement placement, long incarnation) {
+        String self = parts.node().nodeId();
+        if (state.follow(placement.assignments(), incarnation, self) || !state.isLoaded()) {
+            loading.wake();
+        }
+        boolean wasCommitter = isCommitter;
+        isCommitter = placement.committer().equals(self);
+        if (isCommitter && !wasCommitter) {
+            collecting.wakeAfter(deleteAfterMillis);
+        }
+        following.wake();
+    }
+
+    /** More rows are durable, or the retention floor has risen. */
+    void catalogChanged() {
+        saving.wake();
+        merging.wake();
+    }
+
+    DerivedStages.Progress progress() {
+        long[] positions = state.reached();
+        long[] replicated = parts.hotTier().ledPositions(id.tableId());
+        for (int partition = 0; partition < Math.min(positions.length, replicated.length); partition++) {
+            if (replicated[partition] >= 0) {
+                positions[partition] = Math.min(positions[partition], replicated[partition]);
+            }
+        }
+        String reason = Stream.of(
+                        state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.failure()).strip(),
+                        following.failure(),
+                        catchUp.reason(),
+                        catchingUp.failure())
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining("; "));
+        return new DerivedStages.Progress(positions, reason);
+    }
+
+    void learn(Manifest manifest) {
+        if (state.learn(manifest)) {
+            following.wake();
+            merging.wake();
+            onAdvance.run();
+        }
+    }
+
+    CompletableFuture<Manifest> accept(Edit edit) {
+        return manifests.accept(edit);
+    }
+
+    Manifest commit(Edit edit) {
+        Manifest result = manifests.commit(edit);
+        learn(result);
+        return result;
+    }
+
+    private void committedHere(Manifest manifest) {
+        learn(manifest);
+        collecting.wakeAfter(deleteAfterMillis);
+    }
+
+    private long load() {
+        learn(manifests.load());
+        return Duty.SLEEP;
+    }
+
+    @Override
+    public void reloadManifest() {
+        try {
+            load();
+        } catch (TidewaterException e) {
+            // An older manifest is as true as the newest, and only saves less work.
+            loading.wake();
+        }
+    }
+
+    @Override
+    public void append(Piece piece) {
+        state.append(piece, System.nanoTime());
+        onAdvance.run();
+        shortening.wake();
+        saving.wake();
+    }
+
+    @Override
+    public void wakeCatchUp() {
+        catchingUp.wake();
+    }
+
+    @Override
+    public void wakeFollower() {
+        following.wake();
+    }
+
+    @Override
+    public void close() {
+        List.of(loading, following, catchingUp, shortening, saving, merging, collecting)
+                .forEach(Duty::close);
+        manifests.close();
+        state.close();
+    }
+}

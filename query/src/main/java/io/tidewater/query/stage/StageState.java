@@ -1,0 +1,166 @@
+package io.tidewater.query.stage;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** What this node knows of one stage: the newest manifest, its own chain after that, and its progress. Any thread may call. */
+final class StageState {
+    private Manifest manifest;
+    private boolean loaded;
+    private boolean closed;
+    private final Chain chain;
+
+    /** The furthest that the chain has ever reached. Reads stay exact while a chain that was cut back is made again. */
+    private final long[] reached;
+
+    /** By partition, the epoch in which this node leads it, or 0. */
+    private final int[] ledEpochs;
+
+    private long incarnation;
+
+    /** @param reachedBefore the progress of the stage that this one rebuilds, or zeros */
+    StageState(long[] reachedBefore) {
+        this.manifest = Manifest.empty(reachedBefore.length);
+        this.chain = new Chain(manifest.boundary());
+        this.reached = reachedBefore.clone();
+        this.ledEpochs = new int[reachedBefore.length];
+    }
+
+    synchronized Manifest manifest() {
+        return manifest;
+    }
+
+    /** Whether a manifest has been heard, even an empty one. Before that, work would only repeat what is saved. */
+    synchronized boolean isLoaded() {
+        return loaded;
+    }
+
+    synchronized long[] ends() {
+        return chain.ends();
+    }
+
+    synchronized long[] reached() {
+        return reached.clone();
+    }
+
+    /** The pieces may be closed at any moment: to read them, see {@link #retain}. */
+    synchronized List<Chain.Link> links() {
+        return chain.links();
+    }
+
+    /** Returns whether the manifest was news. */
+    boolean learn(Manifest heard) {
+        List<Piece> dropped;
+        synchronized (this) {
+            if (loaded && heard.version() <= manifest.version()) {
+                return false;
+            }
+            loaded = true;
+            manifest = heard;
+            dropped = chain.rebase(heard.boundary());
+            raiseReached();
+        }
+        dropped.forEach(Piece::close);
+        return true;
+    }
+
+    /**
+     * Lets go of unsaved pieces with rows of partitions that another node leads, or may have led meanwhile.
+     *
+     * @return whether this node has gained a partition
+     */
+    boolean follow(List<Assignment> assignments, long newIncarnation, String nodeId) {
+        boolean gained = false;
+        List<Piece> dropped = List.of();
+        synchronized (this) {
+            boolean[] lost = new boolean[ledEpochs.length];
+            boolean anyLost = false;
+            for (int partition = 0; partition < ledEpochs.length; partition++) {
+                Assignment assignment = assignments.get(partition);
+                int before = ledEpochs[partition];
+                int now = assignment.leader().equals(nodeId) ? assignment.epoch() : 0;
+                boolean unbroken = before != 0 && now != 0 && now <= before + 1 && newIncarnation == incarnation;
+                lost[partition] = before != 0 && !unbroken;
+                anyLost |= lost[partition];
+                gained |= now != 0 && !unbroken;
+                ledEpochs[partition] = now;
+            }
+            incarnation = newIncarnation;
+            if (anyLost) {
+                dropped = chain.keepOnly(partition -> !lost[partition]);
+            }
+        }
+        dropped.forEach(Piece::close);
+        return gained;
+    }
+
+    synchronized boolean leads(int partition) {
+        return ledEpochs[partition] != 0;
+    }
+
+    /** Takes over the caller's reference. A piece that no longer fits is dropped, and its rows are read again. */
+    void append(Piece piece, long nowNanos) {
+        synchronized (this) {
+            IntPredicate foreign = partition -> !leads(partition);
+            if (!closed && piece.ranges().onlyPartitions(foreign).isEmpty() && chain.append(piece, nowNanos)) {
+                raiseReached();
+                return;
+            }
+        }
+        piece.close();
+    }
+
+    /** Takes over the caller's reference to the merged piece. */
+    void replace(List<Chain.Link> run, Piece merged) {
+        List<Piece> dropped;
+        synchronized (this) {
+            dropped = chain.replace(run, merged);
+        }
+        dropped.forEach(Piece::close);
+    }
+
+    /** The links' pieces for the caller to close, or null if some have left the chain. */
+    synchronized @Nullable List<Piece> retain(List<Chain.Link> run) {
+        if (!chain.links().containsAll(run)) {
+            return null;
+        }
+        return run.stream().map(link -> link.piece().retain()).toList();
+    }
+
+    /** The unsaved pieces, for the caller to close, with the manifest that they follow on from. */
+    record Snapshot(Manifest manifest, List<Piece> unsaved) {}
+
+    synchronized Snapshot snapshot() {
+        List<Piece> pieces = new ArrayList<>();
+        chain.links().forEach(link -> pieces.add(link.piece().retain()));
+        return new Snapshot(manifest, pieces);
+    }
+
+    /** What remains to be done in the chosen partitions, up to these positions. */
+    PositionRanges backlog(long[] replicated, IntPredicate partitions) {
+        synchronized (this) {
+            return PositionRanges.between(chain.ends(), replicated)
+                    .onlyPartitions(partition -> leads(partition) && partitions.test(partition));
+        }
+    }
+
+    private void raiseReached() {
+        long[] ends = chain.ends();
+        for (int partition = 0; partition < ends.length; partition++) {
+            reached[partition] = Math.max(reached[partition], ends[partition]);
+        }
+    }
+
+    void close() {
+        List<Piece> dropped;
+        synchronized (this) {
+            closed = true;
+            dropped = chain.keepOnly(_ -> false);
+        }
+        dropped.forEach(Piece::close);
+    }
+}

@@ -1,0 +1,143 @@
+package io.tidewater.query.view;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.stage.Candidates;
+import io.tidewater.query.stage.Expiry;
+import io.tidewater.query.stage.Piece;
+import io.tidewater.query.stage.PieceKind;
+import io.tidewater.query.stage.PieceWriter;
+import io.tidewater.query.stage.Selection;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
+public final class ViewKind implements PieceKind {
+    private static final Limits LIMITS = new Limits(64 << 20, 16_000_000, 512 << 20);
+    private static final long SLICE_ROWS = 500_000;
+    private static final long COMPILE_MILLIS = 30_000;
+    private static final String INPUT = "input_rows";
+
+    /** The layout with its SQL, which is printed once because the engine finds prepared statements by their text. */
+    private record Compiled(ViewLayout layout, String buildSql, String mergeSql) {}
+
+    private final Engine engine;
+    private final ViewCompiler compiler;
+    private final TableDefinition table;
+    private final ViewDefinition view;
+    private volatile @Nullable Compiled compiled;
+
+    ViewKind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler) {
+        this.engine = engine;
+        this.compiler = compiler;
+        this.table = table;
+        this.view = view;
+    }
+
+    /** It does not block: the view is compiled when it is first used. */
+    public static Binding bind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler) {
+        return new Binding(
+                view.id(), storageId(table, view), view.stageName(), new ViewKind(table, view, engine, compiler));
+    }
+
+    /** The layout depends on how rows expire, so each bucket size has pieces of its own. */
+    static long storageId(TableDefinition table, ViewDefinition view) {
+        ChronoUnit bucket = ViewLayouts.expiryBucket(table);
+        return bucket == null ? view.id() : view.id() ^ (bucket.getDuration().toMinutes() << 40);
+    }
+
+    ViewLayout layout() {
+        return compiled().layout;
+    }
+
+    private Compiled compiled() {
+        Compiled known = compiled;
+        if (known == null) {
+            ViewLayout layout = new ViewLayouts(engine, compiler).of(table, view, Deadline.afterMillis(COMPILE_MILLIS));
+            known = new Compiled(
+                    layout,
+                    layout.ordered(layout.stored().partialSql(INPUT)),
+                    layout.ordered(layout.stored().mergeSql(INPUT)));
+            compiled = known;
+        }
+        return known;
+    }
+
+    @Override
+    public Limits limits() {
+        return LIMITS;
+    }
+
+    @Override
+    public List<Column> inputColumns(TableDefinition newest) {
+        return layout().stored().tableColumns();
+    }
+
+    @Override
+    public List<Column> pieceColumns(TableDefinition newest) {
+        return layout().stored().partialColumns();
+    }
+
+    @Override
+    public @Nullable Column timeColumn(TableDefinition newest) {
+        ViewLayout.TimeKey key = layout().timeKey();
+        return key == null ? null : key.column();
+    }
+
+    @Override
+    public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
+        run(compiled().buildSql, rows, out, deadline);
+    }
+
+    @Override
+    public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) {
+        Column key = layout().leadingKey();
+        if (key == null) {
+            List<ColumnBatch> all = pieces.stream()
+                    .flatMap(piece -> piece.blocks().stream().map(piece::read))
+                    .toList();
+            mergeRows(all, out, deadline);
+            return;
+        }
+        Slices slices = new Slices(pieces, pieceColumns(table), key);
+        long lowest = expiry.fieldId() == key.fieldId() ? expiry.lowestKept() : Long.MIN_VALUE;
+        for (Slices.Slice slice : slices.plan(lowest, SLICE_ROWS)) {
+            mergeRows(slices.rowsOf(slice), out, deadline);
+        }
+    }
+
+    private void mergeRows(List<ColumnBatch> partials, PieceWriter out, Deadline deadline) {
+        if (!partials.isEmpty()) {
+            run(
+                    compiled().mergeSql,
+                    new Input.Batches(Results.columnsOf(pieceColumns(table)), partials),
+                    out,
+                    deadline);
+        }
+    }
+
+    private void run(String sql, Input input, PieceWriter out, Deadline deadline) {
+        try (BatchStream partials = engine.run(new Statement(sql, List.of(), Map.of(INPUT, input)), deadline)) {
+            for (ColumnBatch batch = partials.next(); batch != null; batch = partials.next()) {
+                out.addInOrder(batch);
+            }
+        }
+    }
+
+    @Override
+    public Function<Piece, Candidates> finder(Selection selection) {
+        return _ -> Candidates.ALL;
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.query.view;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.sql.plan.ViewPlan;
+import io.tidewater.query.stage.Bounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one view's partial rows are stored.
+ *
+ * @param stored the view's own plan, or that with one more key, by which its rows expire
+ * @param shown the stored columns that are the partial columns of the view's own plan
+ * @param timeKey the key that follows the table's time column most closely
+ */
+record ViewLayout(
+        ViewPlan stored, List<Column> shown, @Nullable TimeKey timeKey) {
+    private static final long MIN_WINDOW_SECONDS = 3_600;
+    private static final int BUCKETS_PER_WINDOW = 60;
+
+    /**
+     * A key that is never after its rows' time.
+     *
+     * @param widthMicros each row's time is less than this after it. It is 0 if the key is the time itself
+     */
+    record TimeKey(Column column, long widthMicros) {}
+
+    /**
+     * Rows are ordered by a window of time, then by group, then by time. So the bounds of a piece's blocks leave one or two
+     * of them to a read of one group over a short time, and one in each window to a read of it over a long time.
+     */
+    String ordered(String partialsSql) {
+        List<String> order = new ArrayList<>();
+        List<Column> keys = new ArrayList<>(stored.partialColumns().subList(0, stored.keyCount()));
+        if (timeKey != null) {
+            long windowSeconds = Math.max(
+                    MIN_WINDOW_SECONDS, BUCKETS_PER_WINDOW * TimeUnit.MICROSECONDS.toSeconds(timeKey.widthMicros));
+            order.add("floor(epoch(%s) / %d)".formatted(timeKey.column.name(), windowSeconds));
+            keys.remove(timeKey.column);
+            keys.add(timeKey.column);
+        }
+        keys.forEach(key -> order.add(key.name()));
+        return order.isEmpty()
+                ? partialsSql
+                : "SELECT * FROM (%s) ORDER BY %s".formatted(partialsSql, String.join(", ", order));
+    }
+
+    /** The key whose values rise through a piece, if blocks have bounds for it. */
+    @Nullable
+    Column leadingKey() {
+        if (timeKey != null) {
+            return timeKey.column;
+        }
+        Column first = stored.partialColumns().getFirst();
+        return stored.keyCount() > 0 && Bounds.areKeptFor(first.type()) ? first : null;
+    }
+}

@@ -1,0 +1,245 @@
+package io.tidewater.query;
+
+import static io.tidewater.query.Readings.INDEX;
+import static io.tidewater.query.Readings.PER_FEEDER;
+import static io.tidewater.query.Readings.PER_MINUTE;
+import static io.tidewater.query.StageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** That pieces really spare the work, from CREATE to DROP. */
+class DerivedLifecycleTest {
+    private final Random random = new Random(1);
+
+    @TempDir
+    Path directory;
+
+    private StageCluster cluster;
+    private TableModel table;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void backfillsHistoryAndNeverComputesItAgain() {
+        start(List.of(), List.of());
+        write(12, 3_000);
+        table.move(0, "n2");
+        write(6, 3_000);
+        table.seal();
+        table.seal();
+
+        table.define(Readings.table(2, 0, List.of(PER_MINUTE), List.of(INDEX)));
+        write(6, 100);
+        awaitSaved(PER_MINUTE.id(), INDEX.id());
+        assertThat(table.backfilledRows).hasValueGreaterThan(50_000);
+
+        table.seal();
+        table.backfilledRows.set(0);
+        cluster.running().forEach(cluster::kill);
+        StageCluster.NODES.forEach(cluster::start);
+        table.move(1, "n3");
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+        cluster.awaitCaughtUp(INDEX.id());
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+        assertThat(Readings.search(cluster, "n2", "oil", table.cut()))
+                .isNotEmpty()
+                .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
+        assertThat(table.queriedRows).hasValue(0);
+        assertThat(table.backfilledRows).hasValue(0);
+    }
+
+    @Test
+    void mergesPiecesAndDeletesThemWhenReplacedOrDropped() {
+        start(List.of(PER_MINUTE), List.of(INDEX));
+        for (int round = 0; round < 20; round++) {
+            write(6, 5);
+            awaitSaved(PER_MINUTE.id(), INDEX.id());
+        }
+        // Each of two stages saved 60 pieces, and each of three nodes keeps fewer than six of its own.
+        await("replaced pieces are deleted", () -> cluster.objects().size() <= 2 * (1 + 3 * 5));
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+        List<ColumnFilter> oneFeeder = List.of(new ColumnFilter(4, null, null, List.of(3L)));
+        assertThat(Readings.read(cluster, "n1", PER_MINUTE, table.cut(), oneFeeder, "feeder = 3"))
+                .isEqualTo(Readings.recompute(cluster, PER_MINUTE, table.cut(), "feeder = 3"));
+
+        table.define(Readings.table(2, 0, List.of(), List.of(INDEX)));
+        await("the view is deleted", () -> cluster.objects().stream().allMatch(key -> key.startsWith("derived/7/c9/")));
+        assertThat(cluster.objects()).isNotEmpty();
+        table.drop();
+        await("the index is deleted", () -> cluster.objects().isEmpty());
+    }
+
+    @Test
+    void aRowThatFailsHoldsBackOnlyItsPartitionOfItsView() {
+        ViewDefinition fragile =
+                Readings.view(105, "SELECT sum(CAST(note AS INTEGER)) AS total FROM readings WHERE feeder = 99");
+        start(List.of(fragile, PER_MINUTE), List.of());
+        write(6, 10);
+        cluster.awaitCaughtUp(fragile.id());
+        long stuckAt = table.cut().position(3);
+
+        table.write(
+                3,
+                new BatchBuilder(Readings.COLUMNS)
+                        .addRow(Readings.NOW, 99, 1, "many")
+                        .build());
+        write(12, 10);
+
+        long[] expected = table.cut().positions();
+        expected[3] = stuckAt;
+        await("the others advance", () -> Arrays.equals(cluster.watermarks(fragile.id()), expected));
+        await(
+                "a reason is given",
+                () -> cluster.progress(3, fragile.id()).reason().contains("partition 3"));
+        assertThat(cluster.progress(3, fragile.id()).reason()).contains("many");
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+    }
+
+    @Test
+    void keepsUpWhileTheStoreIsDown() {
+        start(List.of(PER_MINUTE), List.of(INDEX));
+        write(6, 10);
+        awaitSaved(PER_MINUTE.id(), INDEX.id());
+        cluster.store.setDown(true);
+        for (int round = 0; round < 60; round++) {
+            write(6, 10);
+            cluster.awaitCaughtUp(PER_MINUTE.id());
+            cluster.awaitCaughtUp(INDEX.id());
+        }
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+        assertThat(Readings.search(cluster, "n3", "leak", table.cut()))
+                .isEqualTo(Readings.testEveryRow(cluster, "leak", table.cut()));
+        assertThat(table.queriedRows).hasValue(0);
+    }
+
+    @Test
+    void rebuildsWhenAPieceIsLostFromTheStore() {
+        start(List.of(PER_MINUTE), List.of());
+        write(6, 100);
+        awaitSaved(PER_MINUTE.id());
+        table.seal();
+        cluster.running().forEach(cluster::kill);
+        List<String> pieces =
+                cluster.objects().stream().filter(key -> key.endsWith(".piece")).toList();
+        cluster.store.delete(pieces, Deadline.afterMillis(1_000));
+        StageCluster.NODES.forEach(cluster::start);
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+
+        var truth = Readings.recompute(cluster, PER_MINUTE, table.cut(), "true");
+        await("reads use pieces again", () -> {
+            table.queriedRows.set(0);
+            assertThat(Readings.read(cluster, "n1", PER_MINUTE, table.cut())).isEqualTo(truth);
+            assertThat(cluster.watermarks(PER_MINUTE.id()))
+                    .isEqualTo(table.cut().positions());
+            return table.queriedRows.get() == 0;
+        });
+    }
+
+    @Test
+    void retentionRebuildsAViewWithoutATimeKeyAndThenExpiresItsPieces() {
+        start(List.of(PER_FEEDER), List.of());
+        write(6, 200);
+        awaitSaved(PER_FEEDER.id());
+
+        table.define(Readings.table(2, Duration.ofDays(20).toMillis(), List.of(PER_FEEDER), List.of()));
+        assertThat(cluster.watermarks(PER_FEEDER.id())).isEqualTo(table.cut().positions());
+        await("the old pieces are gone and new ones saved", () -> {
+            List<String> objects = cluster.objects();
+            return objects.size() > 3 && objects.stream().noneMatch(key -> key.startsWith("derived/7/66/"));
+        });
+        for (long daysKept : List.of(20, 3, 0)) {
+            table.raiseFloor(Readings.NOW_MICROS
+                    - Duration.ofDays(daysKept).plusMinutes(7).toNanos() / 1_000);
+            assertThat(Readings.read(cluster, "n1", PER_FEEDER, table.cut()))
+                    .isEqualTo(Readings.recompute(cluster, PER_FEEDER, table.cut(), "true"));
+        }
+    }
+
+    @Test
+    void anIndexGivesEachCutTheColumnsOfItsSchema() {
+        start(List.of(), List.of(INDEX));
+        write(6, 50);
+        Cut before = table.cut();
+        awaitSaved(INDEX.id());
+
+        List<Column> columns = new ArrayList<>(Readings.COLUMNS);
+        columns.set(1, new Column(4, "feeder", ColumnType.BIGINT, true));
+        columns.set(2, new Column(7, "crew", ColumnType.TEXT, true));
+        TableDefinition old = table.definition();
+        List<Schema> schemas = List.of(old.schema(), new Schema(2, columns, 7));
+        table.define(new TableDefinition(7, "readings", 2, 6, schemas, 3, 0, 0, List.of(), List.of(INDEX)));
+        for (int round = 0; round < 8; round++) {
+            table.write(
+                    0,
+                    new BatchBuilder(columns)
+                            .addRow(Readings.NOW, 1L << 40, "north", "oil")
+                            .build());
+            awaitSaved(INDEX.id());
+            for (Cut cut : List.of(before, table.cut())) {
+                assertThat(Readings.search(cluster, "n2", "oil", cut))
+                        .isEqualTo(Readings.testEveryRow(cluster, "oil", cut));
+            }
+        }
+    }
+
+    private void start(List<ViewDefinition> views, List<IndexDefinition> indexes) {
+        cluster = new StageCluster(directory, Readings.table(1, 0, views, indexes), new MemoryObjectStore());
+        table = cluster.table;
+    }
+
+    private void write(int batches, int rowCount) {
+        for (int batch = 0; batch < batches; batch++) {
+            table.write(batch % 6, Readings.randomBatch(random, rowCount));
+        }
+    }
+
+    /** The part of a stored manifest that a test looks at. */
+    record Saved(long[] boundary) {}
+
+    private void awaitSaved(long... stageIds) {
+        table.seal();
+        for (long stageId : stageIds) {
+            String key = "derived/7/%x/manifest".formatted(stageId);
+            await(
+                    key + " reaches the cut",
+                    () -> cluster.store
+                            .get(key, Deadline.afterMillis(1_000))
+                            .map(object -> Records.fromBytes(object.bytes(), Saved.class).boundary)
+                            .filter(boundary ->
+                                    Arrays.equals(boundary, table.cut().positions()))
+                            .isPresent());
+        }
+    }
+
+    private void assertAnswersFromPiecesAlone(ViewDefinition view) {
+        table.queriedRows.set(0);
+        assertThat(Readings.read(cluster, "n1", view, table.cut()))
+                .isNotEmpty()
+                .isEqualTo(Readings.recompute(cluster, view, table.cut(), "true"));
+        assertThat(table.queriedRows).hasValue(0);
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidewater.query;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A file cache that never evicts. */
+record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) implements FileCache {
+    FolderCache(Path folder, ObjectStore store) {
+        this(folder, store, new ConcurrentHashMap<>());
+    }
+
+    private record Copy(Path path, long fetchedBytes) implements Lease {
+        @Override
+        public void close() {}
+    }
+
+    @Override
+    public Lease open(String key, long sizeBytes, Deadline deadline) {
+        Path path = files.computeIfAbsent(key, _ -> {
+            try {
+                return Files.write(scratchFile(), store.getRange(key, 0, (int) sizeBytes, deadline));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return new Copy(path, 0);
+    }
+
+    @Override
+    public Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
+        return open(key, sizeBytes, deadline);
+    }
+
+    @Override
+    public Path scratchFile() {
+        try {
+            return Files.createDirectories(folder).resolve(UUID.randomUUID().toString());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void adopt(String key, Path file) {
+        try {
+            files.put(key, Files.move(file, scratchFile()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void forget(String key, long sizeBytes) {
+        files.remove(key);
+    }
+}

@@ -1,0 +1,127 @@
+package io.tidewater.query;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.query.engine.DuckEngine;
+import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.stage.Neighbours;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.testing.LoopbackNode;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Views and indexes on several nodes with real sockets and DuckDB, over one table whose log and lake are a model. */
+final class StageCluster implements AutoCloseable {
+    static final List<String> NODES = List.of("n1", "n2", "n3");
+
+    private static final Map<String, String> SETTINGS = Map.of(
+            "view.step", "2ms", "view.save_interval", "20ms", "view.delete_after", "200ms", "query.threads", "1");
+
+    record Node(LoopbackNode loopback, DuckEngine engine, ViewCompiler compiler, DerivedPart derived) {}
+
+    final MemoryObjectStore store;
+    final TableModel table;
+
+    private final Path directory;
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private int runs;
+
+    StageCluster(Path directory, TableDefinition definition, MemoryObjectStore store) {
+        this.directory = directory;
+        this.store = store;
+        this.table = new TableModel(definition, NODES);
+        NODES.forEach(this::start);
+    }
+
+    Node node(String id) {
+        return nodes.get(id);
+    }
+
+    List<String> running() {
+        return List.copyOf(nodes.keySet());
+    }
+
+    /** With an empty disk. */
+    void start(String id) {
+        Path home = directory.resolve(id);
+        LoopbackNode loopback = new LoopbackNode(id, home, SETTINGS);
+        DuckEngine engine = new DuckEngine(loopback.context());
+        ViewCompiler compiler = new ViewCompiler(engine);
+        Neighbours parts = new Neighbours(
+                loopback.context(),
+                table.cluster(),
+                table.hotTier(id),
+                table.catalog(),
+                store,
+                new FolderCache(home.resolve("cache-" + ++runs), store),
+                engine,
+                table.scans(engine));
+        List<LoopbackNode> all = new ArrayList<>(List.of(loopback));
+        nodes.values().forEach(node -> all.add(node.loopback));
+        LoopbackNode.introduce(all);
+        nodes.put(id, new Node(loopback, engine, compiler, DerivedPart.start(parts, compiler)));
+        table.setMember(id, Member.State.UP);
+    }
+
+    /** Nothing is saved on the way out, so this is a crash. The controller has not noticed it yet. */
+    void kill(String id) {
+        Node node = nodes.remove(id);
+        node.loopback.close();
+        node.derived.close();
+        node.engine.close();
+    }
+
+    /** By partition, its leader's figure, or -1 if that is not running. */
+    long[] watermarks(long stageId) {
+        long[] positions = new long[table.definition().partitionCount()];
+        for (int partition = 0; partition < positions.length; partition++) {
+            DerivedStages.Progress progress = progress(partition, stageId);
+            positions[partition] = progress == null ? -1 : progress.positions()[partition];
+        }
+        return positions;
+    }
+
+    DerivedStages.Progress progress(int partition, long stageId) {
+        Node leader = nodes.get(table.leader(partition));
+        return leader == null
+                ? null
+                : leader.derived.stages().progress(table.definition().id(), stageId);
+    }
+
+    void awaitCaughtUp(long stageId) {
+        await(
+                "stage " + stageId + " catches up",
+                () -> table.cut().equals(table.cut().withPositions(watermarks(stageId))));
+    }
+
+    List<String> objects() {
+        return store.list("derived/", "", Deadline.afterMillis(1_000)).stream()
+                .map(ObjectStore.Entry::key)
+                .toList();
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        Deadline deadline = Deadline.afterMillis(60_000);
+        while (!condition.getAsBoolean()) {
+            if (deadline.hasPassed()) {
+                fail("Timed out waiting until " + what);
+            }
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        running().forEach(this::kill);
+    }
+}

@@ -1,0 +1,346 @@
+package io.tidewater.query;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.scan.ScanStatistics;
+import io.tidewater.query.scan.Scans;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/** One table's rows, leaders and tiers in memory. One thread changes it, and any may read it. */
+final class TableModel {
+    /** Rows that {@link Scans} have read, for queries and for backfills. */
+    final AtomicLong queriedRows = new AtomicLong();
+
+    final AtomicLong backfilledRows = new AtomicLong();
+
+    private final List<HotBatch> rows = new ArrayList<>();
+    private final List<Assignment> assignments = new ArrayList<>();
+    private final Map<String, Member> members = new HashMap<>();
+    private final List<Consumer<ClusterState>> stateListeners = new CopyOnWriteArrayList<>();
+    private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
+    private final List<LongConsumer> versionListeners = new CopyOnWriteArrayList<>();
+    private final long[] replicated;
+    private volatile long[] durable;
+    private volatile long[] evicted;
+    private volatile long floorMicros = Cut.NO_FLOOR;
+    private volatile ClusterState state = ClusterState.UNKNOWN;
+    private volatile TableDefinition definition;
+    private long incarnation = 1;
+    private boolean dropped;
+
+    TableModel(TableDefinition definition, List<String> nodes) {
+        this.definition = definition;
+        replicated = new long[definition.partitionCount()];
+        durable = replicated.clone();
+        evicted = replicated.clone();
+        for (int partition = 0; partition < replicated.length; partition++) {
+            assignments.add(new Assignment(1, nodes.get(partition % nodes.size()), 1, nodes, nodes));
+            replicated[partition] = Position.of(1, 0);
+        }
+    }
+
+    TableDefinition definition() {
+        return definition;
+    }
+
+    String leader(int partition) {
+        return state.table(definition.id()).leader(partition);
+    }
+
+    synchronized Cut cut() {
+        return new Cut(definition.id(), replicated.clone(), definition.schema().version(), floorMicros);
+    }
+
+    void write(int partition, ColumnBatch batch) {
+        synchronized (this) {
+            rows.add(new HotBatch(partition, replicated[partition] + 1, batch, 0, batch.rowCount()));
+            replicated[partition] += batch.rowCount();
+        }
+        progressListeners.forEach(listener -> listener.accept(definition.id()));
+    }
+
+    /** Makes all rows durable, and evicts those that already were. */
+    void seal() {
+        evicted = durable;
+        durable = cut().positions();
+        versionListeners.forEach(listener -> listener.accept(definition.id()));
+    }
+
+    void raiseFloor(long micros) {
+        floorMicros = Math.max(floorMicros, micros);
+        versionListeners.forEach(listener -> listener.accept(definition.id()));
+    }
+
+    void move(int partition, String leader) {
+        synchronized (this) {
+            Assignment old = assignments.get(partition);
+            assignments.set(partition, new Assignment(old.epoch() + 1, leader, 1, old.replicas(), old.replicas()));
+            replicated[partition] = Position.of(old.epoch() + 1, 0);
+        }
+        publish();
+    }
+
+    /** Loses all that is not durable, as when every disk is lost. */
+    void restore() {
+        synchronized (this) {
+            rows.removeIf(batch -> batch.firstPosition() > durable[batch.partition()]);
+            evicted = durable;
+            incarnation++;
+        }
+        for (int partition = 0; partition < replicated.length; partition++) {
+            move(partition, leader(partition));
+        }
+    }
+
+    void setMember(String id, Member.State memberState) {
+        members.put(id, new Member(id, 1, "", "", "", Set.of(), memberState, true));
+        publish();
+    }
+
+    void define(TableDefinition changed) {
+        definition = changed;
+        publish();
+    }
+
+    void drop() {
+        dropped = true;
+        publish();
+    }
+
+    private void publish() {
+        String committer = members.values().stream()
+                .filter(member -> member.state() == Member.State.UP)
+                .map(Member::id)
+                .max(String::compareTo)
+                .orElse("");
+        TablePlacement placement = new TablePlacement(definition, List.copyOf(assignments), committer, 1);
+        state = new ClusterState(
+                state.version() + 1,
+                incarnation,
+                Map.copyOf(members),
+                dropped ? Map.of() : Map.of(definition.id(), placement));
+        stateListeners.forEach(listener -> listener.accept(state));
+    }
+
+    /** The truth: these columns of every row within the cut. */
+    Input rowsAt(Cut cut, PositionRanges only, List<Column> columns) {
+        PositionRanges all = PositionRanges.between(new long[cut.partitionCount()], cut.positions());
+        Input.Floor floor = Input.Floor.of(definition.timeColumn().orElse(null), cut.retentionFloorMicros());
+        return new Input.TableRows(columns, slices(only == null ? all : all.intersect(only)), List.of(), floor);
+    }
+
+    private synchronized List<HotBatch> slices(PositionRanges ranges) {
+        List<HotBatch> slices = new ArrayList<>();
+        for (int range = 0; range < ranges.size(); range++) {
+            for (HotBatch batch : rows) {
+                int from = Math.clamp(ranges.after(range) + 1 - batch.firstPosition(), 0, batch.toRow());
+                int to = Math.clamp(ranges.through(range) + 1 - batch.firstPosition(), 0, batch.toRow());
+                if (batch.partition() == ranges.partition(range) && from < to) {
+                    slices.add(new HotBatch(batch.partition(), batch.firstPosition(), batch.batch(), from, to));
+                }
+            }
+        }
+        return slices;
+    }
+
+    HotTier hotTier(String nodeId) {
+        record Pinned(PositionRanges covered, List<HotBatch> batches) implements HotRows {
+            @Override
+            public void close() {}
+        }
+        return new HotTier() {
+            @Override
+            public HotRows pin(long tableId, PositionRanges wanted) {
+                PositionRanges covered = wanted.intersect(PositionRanges.between(evicted, cut().positions()));
+                return new Pinned(covered, slices(covered));
+            }
+
+            @Override
+            public long[] ledPositions(long tableId) {
+                synchronized (TableModel.this) {
+                    long[] led = new long[replicated.length];
+                    Arrays.setAll(led, at -> assignments.get(at).leader().equals(nodeId) ? replicated[at] : -1);
+                    return led;
+                }
+            }
+
+            @Override
+            public void onProgress(LongConsumer listener) {
+                progressListeners.add(listener);
+            }
+        };
+    }
+
+    Scans scans(Engine engine) {
+        return new Scans() {
+            @Override
+            public Result scan(ScanRequest request, Deadline deadline) {
+                return run(engine, request, queriedRows, deadline);
+            }
+
+            @Override
+            public Result scanLocally(ScanRequest request, Deadline deadline) {
+                return run(engine, request, backfilledRows, deadline);
+            }
+        };
+    }
+
+    private Scans.Result run(Engine engine, ScanRequest request, AtomicLong counter, Deadline deadline) {
+        if (request.cut().retentionFloorMicros() < floorMicros) {
+            throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The cut has expired");
+        }
+        Input.TableRows input = (Input.TableRows) rowsAt(request.cut(), request.only(), request.columns());
+        counter.addAndGet(input.hot().stream().mapToLong(HotBatch::rowCount).sum());
+        ScanRequest.Fragment fragment = request.fragment() == null
+                ? new ScanRequest.Fragment("t", Statement.of("SELECT * FROM t"))
+                : request.fragment();
+        Statement statement = fragment.statement();
+        return new Scanned(engine.run(
+                new Statement(statement.sql(), statement.parameters(), Map.of(fragment.inputName(), input)), deadline));
+    }
+
+    private record Scanned(BatchStream stream) implements Scans.Result {
+        @Override
+        public ScanStatistics statistics() {
+            return new ScanStatistics(ScanStatistics.Tier.NONE, ScanStatistics.Tier.NONE, 0, 0);
+        }
+
+        @Override
+        public List<ResultColumn> columns() {
+            return stream.columns();
+        }
+
+        @Override
+        public ColumnBatch next() {
+            return stream.next();
+        }
+
+        @Override
+        public void close() {
+            stream.close();
+        }
+    }
+
+    private record Version(long version, long[] boundary, long retentionFloorMicros) implements TableVersion {
+        @Override
+        public Stream<DataFile> files(List<ColumnFilter> filters, long[] after, Deadline deadline) {
+            return Stream.empty();
+        }
+
+        @Override
+        public void close() {}
+    }
+
+    Catalog catalog() {
+        return new Catalog() {
+            @Override
+            public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
+                return CompletableFuture.completedFuture(new Version(1, durable, floorMicros));
+            }
+
+            @Override
+            public CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline) {
+                return pin(tableId, deadline);
+            }
+
+            @Override
+            public long[] knownBoundary(long tableId) {
+                return durable;
+            }
+
+            @Override
+            public void onVersion(LongConsumer listener) {
+                versionListeners.add(listener);
+            }
+
+            @Override
+            public void sealNow(long tableId) {
+                seal();
+            }
+        };
+    }
+
+    Cluster cluster() {
+        return new Cluster() {
+            @Override
+            public ClusterState state() {
+                return state;
+            }
+
+            @Override
+            public void subscribe(Consumer<ClusterState> listener) {
+                stateListeners.add(listener);
+                listener.accept(state);
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> refresh(Deadline deadline) {
+                return CompletableFuture.completedFuture(state);
+            }
+
+            @Override
+            public CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
+            public void activate(Map<PartitionId, Integer> epochs) {}
+
+            @Override
+            public void requestEpochs(Map<PartitionId, Integer> epochs) {}
+
+            @Override
+            public void suspect(String nodeId) {}
+
+            @Override
+            public void reportCaughtUp(boolean caughtUp) {}
+        };
+    }
+}
