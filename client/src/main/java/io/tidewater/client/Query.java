@@ -9,6 +9,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -40,7 +41,16 @@ public final class Query {
         for (int index = 0; index < params.length; index++) {
             plain[index] = toWire(params[index]);
         }
-        return new Query(sql, Arrays.asList(plain));
+        return new Query(sql, Collections.unmodifiableList(Arrays.asList(plain)));
+    }
+
+    public String sql() {
+        return sql;
+    }
+
+    /** The parameters as they are sent. */
+    public List<@Nullable Object> params() {
+        return params;
     }
 
     /** The result includes at least the rows of these tokens. */

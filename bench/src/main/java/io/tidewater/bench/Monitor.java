@@ -1,0 +1,76 @@
+package io.tidewater.bench;
+
+import io.tidewater.bench.check.StageLags;
+import io.tidewater.bench.check.Verdict;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.Watermarks;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What watches a stretch of load. Each method runs until its end. */
+final class Monitor {
+    private static final long LAG_PERIOD_NANOS = Timeline.SECOND_NANOS / 4;
+    private static final long PROGRESS_PERIOD_NANOS = 5 * Timeline.SECOND_NANOS;
+
+    private final Scoreboard board;
+    private final ServerUsage usage;
+
+    Monitor(Scoreboard board, ServerUsage usage) {
+        this.board = board;
+        this.usage = usage;
+    }
+
+    void watchLag(TableLoad load) throws InterruptedException {
+        StageLags lags = new StageLags(load.ledger(), load.spec(), board.startNanos);
+        for (long due = board.startNanos;
+                due < board.endNanos;
+                due = Math.max(due + LAG_PERIOD_NANOS, Timeline.now())) {
+            Timeline.sleepUntil(due);
+            long now = Timeline.now();
+            lags.mark(now);
+            lags.update(watermarksOf(load), now).forEach((stage, lag) -> board.recordLag(stage, now, lag));
+        }
+    }
+
+    void watchUsage() throws InterruptedException {
+        for (long due = board.startNanos; due < board.endNanos; due = Timeline.now() + Timeline.SECOND_NANOS) {
+            Timeline.sleepUntil(due);
+            usage.sample();
+        }
+    }
+
+    void reportProgress(Verdict verdict, Consumer<String> out) throws InterruptedException {
+        double seconds = (double) PROGRESS_PERIOD_NANOS / Timeline.SECOND_NANOS;
+        long rowsBefore = 0;
+        double cpuBefore = 0;
+        for (long due = board.startNanos + PROGRESS_PERIOD_NANOS; due <= board.endNanos; due += PROGRESS_PERIOD_NANOS) {
+            Timeline.sleepUntil(due);
+            usage.sample();
+            long rows = board.rows.sum();
+            double cpu = usage.cpuSeconds();
+            StringBuilder line = new StringBuilder(String.format(
+                    Locale.ROOT,
+                    "%4d s %,10.0f rows/s %5.1f cores %d wrong | p99 ms:",
+                    (due - board.startNanos) / Timeline.SECOND_NANOS,
+                    (rows - rowsBefore) / seconds,
+                    (cpu - cpuBefore) / seconds,
+                    verdict.wrongAnswers()));
+            board.latencies()
+                    .forEach((name, latency) ->
+                            line.append(String.format(Locale.ROOT, " %s %.0f", name, latency.takeRecentP99Millis())));
+            out.accept(line.toString());
+            rowsBefore = rows;
+            cpuBefore = cpu;
+        }
+    }
+
+    /** Without an answer no stage has advanced, and so the lags grow. */
+    private static Watermarks watermarksOf(TableLoad load) {
+        try {
+            return load.table().watermarks();
+        } catch (TidewaterException e) {
+            return new Watermarks(Map.of());
+        }
+    }
+}

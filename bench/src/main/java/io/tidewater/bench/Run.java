@@ -1,0 +1,196 @@
+package io.tidewater.bench;
+
+import io.tidewater.bench.check.Ledger;
+import io.tidewater.bench.check.Question;
+import io.tidewater.bench.check.Verdict;
+import io.tidewater.bench.rows.Pool;
+import io.tidewater.bench.workload.Shard;
+import io.tidewater.bench.workload.TableSpec;
+import io.tidewater.bench.workload.Workload;
+import io.tidewater.client.Table;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One run of a workload: {@link #prepare}, then {@link #load} once or more, then {@link #audit}. One thread calls. */
+final class Run implements AutoCloseable {
+    private static final long BUFFER_BYTES = 512 << 20;
+    private static final long LEAD_IN_NANOS = Timeline.SECOND_NANOS / 5;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(10);
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    private final Target target;
+    private final Shard shard;
+    private final int threads;
+    private final Consumer<String> log;
+    private final TidewaterClient client;
+    private final Tables tables;
+    private final StoreFaults storeFaults;
+    private final Verdict verdict;
+    private final SplittableRandom random;
+    private final List<TableLoad> loads = new ArrayList<>();
+    private final List<Source> sources = new ArrayList<>();
+    private Workload workload;
+
+    /** The workload is this shard's share. */
+    Run(Target target, Workload workload, Shard shard, long seed, int threads, Consumer<String> log) {
+        this.target = target;
+        this.workload = workload;
+        this.shard = shard;
+        this.threads = threads;
+        this.log = log;
+        client = TidewaterClient.builder(target.addresses())
+                .key(target.key())
+                .threads(threads)
+                .bufferBytes(Math.min(BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8))
+                .build();
+        tables = new Tables(client, shard, seed);
+        storeFaults = new StoreFaults(log);
+        verdict = new Verdict(log);
+        random = new SplittableRandom(seed + shard.index());
+    }
+
+    TidewaterClient client() {
+        return client;
+    }
+
+    /** After {@link #prepare}, it has the names that the tables really got. */
+    Workload workload() {
+        return workload;
+    }
+
+    Verdict verdict() {
+        return verdict;
+    }
+
+    /** Creates the tables, draws their values and connects the producers. */
+    void prepare() throws InterruptedException {
+        workload = tables.create(workload);
+        for (TableSpec spec : workload.tables()) {
+            Table table = client.table(spec.name());
+            Ledger ledger = new Ledger(table.id(), spec, shard, verdict);
+            loads.add(new TableLoad(spec, table, new Pool(spec, random.split()), ledger));
+            sources.addAll(Sources.open(loads.getLast(), shard, random.split()));
+        }
+        if (shard.index() == 0) {
+            storeFaults.apply(target.storeUrl(), workload.storeFaults());
+        }
+    }
+
+    /** Writes and reads for a while, then waits until every stage has all the rows. The CPU time covers both. */
+    Figures load(int seconds, boolean closedLoop, Consumer<String> progress) throws InterruptedException {
+        tables.meetOtherShards();
+        ServerUsage usage = new ServerUsage(client);
+        usage.sample();
+        Scoreboard board = new Scoreboard(workload, Timeline.now() + LEAD_IN_NANOS, seconds, log);
+        Readers readers = new Readers(client, loads, board);
+        Monitor monitor = new Monitor(board, usage);
+
+        List<Task> tasks = new ArrayList<>();
+        for (List<Source> share : shareOut(sources)) {
+            Writer writer = new Writer(share, board, readers, random.split());
+            tasks.add(closedLoop ? writer::runClosedLoop : writer::runOpenLoop);
+        }
+        for (TableLoad load : loads) {
+            tasks.add(() -> monitor.watchLag(load));
+            for (Question question : load.ledger().questions()) {
+                SplittableRandom own = random.split();
+                if (!question.spec().kind().followsWrite()) {
+                    tasks.add(() -> readers.runOnSchedule(load, question, own));
+                }
+            }
+        }
+        tasks.add(monitor::watchUsage);
+        tasks.add(() -> monitor.reportProgress(verdict, progress));
+        runAll(tasks);
+
+        for (TableLoad load : loads) {
+            load.ledger().awaitAcknowledgments();
+        }
+        readers.finish();
+        boolean drained = drain();
+        usage.sample();
+        return new Figures(board, usage, drained, shard.count());
+    }
+
+    void audit() throws InterruptedException {
+        for (TableLoad load : loads) {
+            load.ledger()
+                    .audit(query -> Readers.readAll(
+                            client.query(query.after(load.ledger().token()).timeout(AUDIT_TIMEOUT))));
+        }
+    }
+
+    void dropTables() {
+        tables.drop(workload);
+    }
+
+    @Override
+    public void close() {
+        try (storeFaults) {
+            client.close();
+        } catch (TidewaterException e) {
+            log.accept("A producer had stopped: " + e.getMessage());
+        }
+    }
+
+    private boolean drain() {
+        List<CompletableFuture<Void>> waits = new ArrayList<>();
+        for (TableLoad load : loads) {
+            for (String stage : load.spec().laterStages()) {
+                waits.add(client.whenReached(stage, List.of(load.ledger().token()), DRAIN_TIMEOUT));
+            }
+        }
+        try {
+            Deadline deadline = Deadline.afterMillis(2 * DRAIN_TIMEOUT.toMillis());
+            waits.forEach(deadline::await);
+            return true;
+        } catch (TidewaterException e) {
+            log.accept("Not every stage got all the rows: " + e.getMessage());
+            return false;
+        }
+    }
+
+    private List<List<Source>> shareOut(List<Source> all) {
+        int shares = Math.min(threads, all.size());
+        return IntStream.range(0, shares)
+                .mapToObj(share -> IntStream.iterate(share, index -> index < all.size(), index -> index + shares)
+                        .mapToObj(all::get)
+                        .toList())
+                .toList();
+    }
+
+    private static void runAll(List<Task> tasks) throws InterruptedException {
+        List<Callable<Boolean>> calls = new ArrayList<>();
+        for (Task task : tasks) {
+            calls.add(() -> {
+                task.run();
+                return true;
+            });
+        }
+        try (ExecutorService pool = Executors.newThreadPerTaskExecutor(
+                Thread.ofPlatform().name("bench-", 0).factory())) {
+            for (Future<Boolean> result : pool.invokeAll(calls)) {
+                result.get();
+            }
+        } catch (ExecutionException e) {
+            throw TidewaterException.from(e);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidewater.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.bench.workload.ReadSpec;
+import io.tidewater.bench.workload.StreamSpec;
+import io.tidewater.bench.workload.TableSpec;
+import io.tidewater.bench.workload.Workload;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+
+/** What is measured during one stretch of load. Any thread may call. */
+final class Scoreboard {
+    static final String ACK = "ack";
+
+    private static final int FAILURES_TOLD = 3;
+    /** Durable lag rises and falls with each seal, so a trend shows only over several of them. */
+    private static final long SHORTEST_TREND_NANOS = 90 * Timeline.SECOND_NANOS;
+
+    private static final long TREND_TOLERANCE_NANOS = 5 * Timeline.SECOND_NANOS;
+
+    final long startNanos;
+    final long endNanos;
+    final LongAdder rows = new LongAdder();
+    /** Rows that were due, but that the generator had no room to send before the end. */
+    final LongAdder unsentRows = new LongAdder();
+
+    final LongAccumulator lastAckNanos = new LongAccumulator(Math::max, 0);
+    /** The longest that a producer with a batch outstanding heard nothing. */
+    final LongAccumulator longestStallNanos = new LongAccumulator(Math::max, 0);
+
+    private final Consumer<String> log;
+    private final Map<String, Latency> latencies = new LinkedHashMap<>();
+    private final AtomicLongArray worstDurableLagByThird = new AtomicLongArray(3);
+
+    Scoreboard(Workload workload, long startNanos, int seconds, Consumer<String> log) {
+        this.startNanos = startNanos;
+        this.endNanos = startNanos + seconds * Timeline.SECOND_NANOS;
+        this.log = log;
+        for (TableSpec table : workload.tables()) {
+            for (StreamSpec stream : table.streams()) {
+                latencies.putIfAbsent(nameOfAcks(stream.level()), new Latency(stream.p99Ms()));
+            }
+        }
+        for (TableSpec table : workload.tables()) {
+            for (ReadSpec read : table.reads()) {
+                latencies.putIfAbsent(read.name(), new Latency(read.p99Ms()));
+            }
+        }
+        for (TableSpec table : workload.tables()) {
+            for (String stage : table.laterStages()) {
+                double limitMillis = workload.lagP99Ms().getOrDefault(kindOf(stage), 0.0);
+                latencies.putIfAbsent(kindOf(stage) + "_lag", new Latency(limitMillis));
+            }
+        }
+    }
+
+    static String nameOfAcks(Level level) {
+        return level == Level.DURABLE ? "durable_ack" : ACK;
+    }
+
+    /** In the order of the report. */
+    Map<String, Latency> latencies() {
+        return latencies;
+    }
+
+    /** Times an operation that has just ended from when it was due. */
+    void succeed(String name, long dueNanos) {
+        latency(name).record(Timeline.now() - dueNanos);
+    }
+
+    void fail(String name, Throwable failure) {
+        if (latency(name).fail() <= FAILURES_TOLD) {
+            TidewaterException known = TidewaterException.from(failure);
+            log.accept("Failed: %s: %s: %s".formatted(name, known.code(), known.getMessage()));
+        }
+    }
+
+    void recordLag(String stage, long atNanos, long lagNanos) {
+        latency(kindOf(stage) + "_lag").record(lagNanos);
+        if (stage.equals(Level.DURABLE.label())) {
+            int third = Math.clamp(3 * (atNanos - startNanos) / (endNanos - startNanos), 0, 2);
+            worstDurableLagByThird.accumulateAndGet(third, lagNanos, Math::max);
+        }
+    }
+
+    boolean durableLagGrew() {
+        return endNanos - startNanos >= SHORTEST_TREND_NANOS
+                && worstDurableLagByThird.get(2) > worstDurableLagByThird.get(1) + TREND_TOLERANCE_NANOS;
+    }
+
+    private Latency latency(String name) {
+        return requireNonNull(latencies.get(name));
+    }
+
+    private static String kindOf(String stage) {
+        return stage.split(":", 2)[0];
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.bench;
+
+import io.tidewater.bench.check.Ledger;
+import io.tidewater.bench.rows.Rows;
+import io.tidewater.client.Producer;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.WriteAck;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One thread's share of the producers: makes their batches and sends them. */
+final class Writer {
+    /** A generator that back pressure has held up may catch up for this long after the end. */
+    private static final long GRACE_NANOS = 5 * Timeline.SECOND_NANOS;
+
+    private final List<Source> sources;
+    private final Scoreboard board;
+    private final Readers readers;
+    private final SplittableRandom random;
+    private final IdentityHashMap<TableLoad, Rows> scratch = new IdentityHashMap<>();
+
+    Writer(List<Source> sources, Scoreboard board, Readers readers, SplittableRandom random) {
+        this.sources = sources;
+        this.board = board;
+        this.readers = readers;
+        this.random = random;
+        sources.forEach(source -> source.start(board.startNanos, random));
+    }
+
+    /** Sends each batch when it is due, whatever has become of earlier ones. */
+    void runOpenLoop() throws InterruptedException {
+        PriorityQueue<Source> schedule = new PriorityQueue<>(Comparator.comparingLong(Source::dueNanos));
+        schedule.addAll(sources);
+        while (schedule.element().dueNanos() < board.endNanos) {
+            Source source = schedule.remove();
+            long dueNanos = source.dueNanos();
+            int count = source.advance();
+            schedule.add(source);
+            if (Timeline.now() > board.endNanos + GRACE_NANOS) {
+                board.unsentRows.add(count);
+            } else if (count > 0) {
+                Timeline.sleepUntil(dueNanos);
+                send(source, count, dueNanos);
+            }
+        }
+    }
+
+    /** Sends each producer's next batch as soon as its last is acknowledged. */
+    void runClosedLoop() throws InterruptedException {
+        BlockingQueue<Source> idle = new ArrayBlockingQueue<>(sources.size(), false, sources);
+        Timeline.sleepUntil(board.startNanos);
+        for (long now = Timeline.now(); now < board.endNanos; now = Timeline.now()) {
+            Source source = idle.poll(board.endNanos - now, TimeUnit.NANOSECONDS);
+            if (source != null) {
+                send(source, Math.max(1, source.advance()), Timeline.now()).thenRun(() -> idle.add(source));
+            }
+        }
+    }
+
+    private CompletableFuture<WriteAck> send(Source source, int count, long dueNanos) {
+        TableLoad load = source.load;
+        Rows rows = scratch.computeIfAbsent(
+                load, _ -> new Rows(load.pool(), load.table().newBatch()));
+        source.fill(rows, count, dueNanos, random);
+        Producer producer = source.nextProducer();
+        Ledger.Receipt receipt = load.ledger().record(producer.partition(), rows);
+        Level level = source.stream.level();
+        Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
+
+        long sentNanos = Timeline.now();
+        CompletableFuture<WriteAck> written;
+        try {
+            written = producer.send(rows.toBatch());
+        } catch (TidewaterException e) {
+            written = CompletableFuture.failedFuture(e);
+        }
+        return written.whenComplete((ack, failure) -> {
+            if (failure != null) {
+                board.fail(Scoreboard.nameOfAcks(level), failure);
+                load.ledger().fail(receipt);
+                return;
+            }
+            board.succeed(Scoreboard.nameOfAcks(level), dueNanos);
+            board.rows.add(count);
+            if (level != Level.DURABLE) {
+                long now = Timeline.now();
+                board.lastAckNanos.accumulate(now);
+                board.longestStallNanos.accumulate(now - Math.max(sentNanos, source.lastAckNanos.getAndSet(now)));
+            }
+            // In this order, every read has started once the ledger has no batch outstanding.
+            followUp.accept(ack);
+            load.ledger().acknowledge(receipt, ack);
+        });
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidewater.bench.rows;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import java.util.List;
+
+/** The rows of one batch, as the checker sees them. One thread fills it again and again. */
+public final class Rows {
+    private final Pool pool;
+    private final BatchBuilder builder;
+    private long[] keys = new long[0];
+    private long[] timesMicros = new long[0];
+    private int[] groups = new int[0];
+    private int count;
+    private int poolOffset;
+    private long dueMicros;
+
+    /** The builder's columns are the key, the time, the group and then the pool's. */
+    public Rows(Pool pool, BatchBuilder builder) {
+        this.pool = pool;
+        this.builder = builder;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    public long dueMicros() {
+        return dueMicros;
+    }
+
+    public long key(int row) {
+        return keys[row];
+    }
+
+    public long timeMicros(int row) {
+        return timesMicros[row];
+    }
+
+    public int group(int row) {
+        return groups[row];
+    }
+
+    /** Zero for a null. */
+    public long measure(int row) {
+        return pool.measure(poolOffset + row);
+    }
+
+    /** The ranks of the row's words that are in {@link Vocabulary#sampled}, each once. */
+    public int[] sampledWords(int row) {
+        return pool.sampledWords(poolOffset + row);
+    }
+
+    /** What {@link Pool#fingerprintSql} adds up to over these rows. */
+    public long valuesFingerprint() {
+        return pool.fingerprint(poolOffset, poolOffset + count);
+    }
+
+    public ColumnBatch toBatch() {
+        for (int row = 0; row < count; row++) {
+            builder.column(0).addLong(keys[row]);
+            builder.column(1).addLong(timesMicros[row]);
+            builder.column(2).addInt(groups[row]);
+        }
+        List<ColumnVector> values = pool.columns();
+        for (int index = 0; index < values.size(); index++) {
+            builder.column(3 + index).addRows(values.get(index), poolOffset, poolOffset + count);
+        }
+        return builder.buildForWrite();
+    }
+
+    void start(int rowCount, int fromPoolRow, long due) {
+        if (keys.length < rowCount) {
+            keys = new long[rowCount];
+            timesMicros = new long[rowCount];
+            groups = new int[rowCount];
+        }
+        count = rowCount;
+        poolOffset = fromPoolRow;
+        dueMicros = due;
+    }
+
+    void set(int row, long key, long timeMicros, int group) {
+        keys[row] = key;
+        timesMicros[row] = timeMicros;
+        groups[row] = group;
+    }
+}

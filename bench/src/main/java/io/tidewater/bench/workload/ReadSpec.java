@@ -1,0 +1,45 @@
+package io.tidewater.bench.workload;
+
+import static io.tidewater.bench.workload.Rules.require;
+
+/**
+ * One kind of read. Reads of one name are reported together.
+ *
+ * @param windowSeconds how far back it looks, or 0 for all of time
+ * @param p99Ms the limit, or 0 for none
+ */
+public record ReadSpec(String name, Kind kind, double perSecond, int windowSeconds, double p99Ms) {
+    /** Scaling down leaves at least this rate, so that a small run still checks every kind. */
+    private static final double LEAST_PER_SECOND = 2;
+
+    public enum Kind {
+        /** The rows of one key of a batch, with that batch's token. */
+        KEY,
+        /** One group's rows of the view. */
+        VIEW,
+        /** Totals for each second, over all keys. */
+        RECENT,
+        /** Totals for each minute of the rows that have one word of a batch, with that batch's token. */
+        SEARCH,
+        /** Totals for each key of one group, at the durable watermark. */
+        TOTALS;
+
+        /** Whether a write sets it off, and it is timed from when that write was due. */
+        public boolean followsWrite() {
+            return this == KEY || this == SEARCH;
+        }
+    }
+
+    public ReadSpec {
+        Rules.requireName(name);
+        require(kind != null && perSecond > 0, "a read needs a kind and per_second");
+        require(windowSeconds >= 0 && p99Ms >= 0, "times cannot be negative");
+        require(windowSeconds > 0 || (kind != Kind.KEY && kind != Kind.RECENT), "this read needs window_seconds");
+        require(windowSeconds == 0 || kind != Kind.TOTALS, "totals have no window");
+    }
+
+    ReadSpec resized(Resize resize) {
+        double rate = Math.max(perSecond * resize.population(), Math.min(perSecond, LEAST_PER_SECOND));
+        return new ReadSpec(name, kind, rate, windowSeconds, p99Ms);
+    }
+}

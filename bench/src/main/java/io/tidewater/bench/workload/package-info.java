@@ -1,0 +1,2 @@
+/** Workloads as their files describe them. */
+package io.tidewater.bench.workload;
