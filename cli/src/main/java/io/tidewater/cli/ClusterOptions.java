@@ -1,0 +1,76 @@
+package io.tidewater.cli;
+
+import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.UnreachableException;
+import io.tidewater.cli.local.LocalCluster;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How a client command finds its cluster. */
+final class ClusterOptions {
+    static final String DEFAULT_DIRECTORY = ".tidewater";
+
+    @Option(names = "--dir", paramLabel = "D", description = "A local cluster's folder. Default: " + DEFAULT_DIRECTORY)
+    private @Nullable Path directory;
+
+    @Option(names = "--url", paramLabel = "URL", split = ",", description = "Nodes' HTTP addresses, instead of --dir.")
+    private List<String> urls = new ArrayList<>();
+
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            defaultValue = "${env:TIDEWATER_KEY}",
+            description = "The API key, if the cluster needs one. Default: TIDEWATER_KEY in the environment.")
+    private @Nullable String key;
+
+    static LocalCluster requireCluster(Path directory) {
+        return LocalCluster.find(directory)
+                .orElseThrow(() -> new UnreachableException(
+                        "There is no cluster in %s. Start one with '%s up', or name another with --dir"
+                                .formatted(directory, Tidewater.commandName())));
+    }
+
+    /** Empty with {@code --url}. */
+    Optional<LocalCluster> local() {
+        if (urls.isEmpty()) {
+            return Optional.of(requireCluster(Objects.requireNonNullElse(directory, Path.of(DEFAULT_DIRECTORY))));
+        }
+        if (directory != null) {
+            throw new IllegalArgumentException("Give either --dir or --url");
+        }
+        return Optional.empty();
+    }
+
+    Api api(long timeoutMillis) {
+        return local().map(cluster -> apiOf(cluster, key, timeoutMillis))
+                .orElseGet(
+                        () -> new Api(urls.stream().map(ClusterOptions::parse).toList(), key, timeoutMillis));
+    }
+
+    /** It asks only nodes that are running, since another cluster may have taken a stopped node's port. */
+    static Api apiOf(LocalCluster cluster, @Nullable String key, long timeoutMillis) {
+        List<URI> running = cluster.plan().nodeIds().stream()
+                .filter(id -> cluster.pidOf(id).isPresent())
+                .map(cluster::urlOf)
+                .toList();
+        if (running.isEmpty()) {
+            throw new UnreachableException("The cluster in %s is stopped. Start it with '%s up'"
+                    .formatted(cluster.directory(), Tidewater.commandName()));
+        }
+        return new Api(running, key != null ? key : cluster.plan().settings().get("auth.admin_key"), timeoutMillis);
+    }
+
+    private static URI parse(String url) {
+        URI parsed = URI.create(url.contains("://") ? url : "http://" + url);
+        if (parsed.getHost() == null || !parsed.getScheme().matches("https?")) {
+            throw new IllegalArgumentException("--url takes addresses such as http://127.0.0.1:7401, not " + url);
+        }
+        return parsed;
+    }
+}

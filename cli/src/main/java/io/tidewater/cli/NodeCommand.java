@@ -1,0 +1,57 @@
+package io.tidewater.cli;
+
+import io.tidewater.cli.output.TextTable;
+import io.tidewater.server.Node;
+import io.tidewater.spi.node.Setting;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "node",
+        description = {"Run one node in the foreground.", "SIGTERM is a planned stop, which loses no accepted row."})
+final class NodeCommand extends Subcommand {
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "Settings as key=value lines (Java properties, UTF-8).")
+    private @Nullable Path config;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, which overrides the file.")
+    private Map<String, String> overrides = new HashMap<>();
+
+    @Option(names = "--list-settings", description = "Print every setting with its default, and exit.")
+    private boolean listSettings;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (listSettings) {
+            TextTable table = new TextTable(out(), List.of("setting", "default", "meaning"));
+            Node.SETTINGS.stream()
+                    .sorted(Comparator.comparing(Setting::key))
+                    .forEach(
+                            setting -> table.add(List.of(setting.key(), setting.defaultText(), setting.description())));
+            table.flush();
+            return 0;
+        }
+        Map<String, String> settings = new HashMap<>();
+        if (config != null) {
+            Properties properties = new Properties();
+            try (Reader lines = Files.newBufferedReader(config)) {
+                properties.load(lines);
+            }
+            properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
+        }
+        settings.putAll(overrides);
+        return Foreground.serveUntilSignalled(Node.start(settings)::close);
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.cli.api.Api;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "sql",
+        description = {
+            "Run SQL, or open a shell.",
+            "Without QUERY it reads standard input. Semicolons separate statements, and the first error ends a script."
+        })
+final class SqlCommand extends Subcommand {
+    @Parameters(paramLabel = "QUERY", arity = "0..1", description = "The SQL, in quotes.")
+    private @Nullable String query;
+
+    @Option(names = "--after", paramLabel = "TOKEN", description = "Include at least this token's rows.")
+    private List<String> after = new ArrayList<>();
+
+    @Option(names = "--at", paramLabel = "TOKEN", description = "Read exactly this cut.")
+    private List<String> at = new ArrayList<>();
+
+    @Option(
+            names = "--format",
+            paramLabel = "F",
+            defaultValue = "table",
+            description = "table, csv or json. Default: table")
+    private StatementRunner.Format format;
+
+    @Option(names = "--stale-ok", description = "Read a partition that cannot be reached at an older position.")
+    private boolean staleOk;
+
+    @Option(names = "--level", paramLabel = "L", description = "For INSERT: accepted, replicated (default) or durable.")
+    private @Nullable String level;
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            defaultValue = "60s",
+            converter = Millis.class,
+            description = "For each statement. Default: ${DEFAULT-VALUE}")
+    private long timeoutMillis;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+        ObjectNode options = Api.object().put("stale_ok", staleOk);
+        after.forEach(options.putArray("after")::add);
+        at.forEach(options.putArray("at")::add);
+        if (level != null) {
+            options.put("level", level);
+        }
+        if (staleOk && format == StatementRunner.Format.CSV) {
+            throw new IllegalArgumentException("CSV cannot say which partitions were stale. Use table or json");
+        }
+        Api api = cluster.api(timeoutMillis);
+        StatementRunner runner = new StatementRunner(api, options, format, out(), err());
+        if (query == null && SqlShell.isInteractive()) {
+            out().println("Connected to " + api.choose() + ". End statements with ';'. Type \\? for help.");
+            new SqlShell(runner, out(), err()).run();
+            return 0;
+        }
+        String text = query != null ? query : new String(System.in.readAllBytes(), UTF_8);
+        for (String statement : Script.split(text).all()) {
+            runner.run(statement);
+        }
+        return 0;
+    }
+}

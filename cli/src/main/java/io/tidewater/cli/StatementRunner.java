@@ -1,0 +1,91 @@
+package io.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.cli.api.Api;
+import io.tidewater.cli.output.ResultTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.util.concurrent.TimeUnit;
+
+/** Sends statements and prints their answers. CSV and JSON are the node's own, passed through. */
+final class StatementRunner {
+    enum Format {
+        TABLE,
+        CSV,
+        JSON
+    }
+
+    private final Api api;
+    private final ObjectNode options;
+    private final PrintWriter out;
+    private final PrintWriter err;
+    private Format format;
+    private String lastCut = "";
+
+    /** {@code options} are the request's fields other than its SQL. */
+    StatementRunner(Api api, ObjectNode options, Format format, PrintWriter out, PrintWriter err) {
+        this.api = api;
+        this.options = options;
+        this.format = format;
+        this.out = out;
+        this.err = err;
+    }
+
+    void setFormat(Format value) {
+        format = value;
+    }
+
+    /** Of the last query that was shown as a table. */
+    String lastCut() {
+        return lastCut;
+    }
+
+    void run(String sql) throws IOException {
+        long startNanos = System.nanoTime();
+        ObjectNode request = options.deepCopy().put("sql", sql);
+        if (format == Format.CSV) {
+            request.put("format", "csv");
+        }
+        InputStream answer = api.postForStream("/v1/sql", request).body();
+        try (answer) {
+            if (format == Format.TABLE) {
+                summarize(ResultTable.print(answer, out), startNanos);
+            } else {
+                new InputStreamReader(answer, UTF_8).transferTo(out);
+            }
+        } catch (IOException e) {
+            throw new IOException("The answer broke off, so what was printed is not the whole result", e);
+        } finally {
+            out.flush();
+        }
+    }
+
+    private void summarize(JsonNode answer, long startNanos) {
+        long rows = answer.path("rows").asLong();
+        String count = rows + (rows == 1 ? " row" : " rows");
+        String time = " (" + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) + " ms)";
+        if (answer.has("token")) {
+            out.println("Wrote %s, %s%s. Token: %s"
+                    .formatted(
+                            count,
+                            answer.path("level").asText(),
+                            time,
+                            answer.path("token").asText()));
+            return;
+        }
+        lastCut = answer.path("cut").asText();
+        err.println((answer.path("columns").isEmpty() ? "Done" : count) + time);
+        for (JsonNode laggard : answer.path("behind")) {
+            err.println("Partition %s of %s was read at an older position: %s"
+                    .formatted(
+                            laggard.path("partition"),
+                            laggard.path("table").asText(),
+                            laggard.path("reason").asText()));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.tidewater.cli;
+
+import io.tidewater.cli.api.Api;
+import io.tidewater.cli.output.ResultTable;
+import java.io.IOException;
+import java.io.InputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "status", description = "Show the nodes, their headroom, and each stage's lag.")
+final class StatusCommand extends Subcommand {
+    private static final long TIMEOUT_MILLIS = 10_000;
+    private static final String NODES = """
+            SELECT node_id AS node, state, caught_up, leaders, replicas,
+              round(backlog_bytes / 1048576, 1) AS backlog_mib, round(budget_bytes / 1048576, 1) AS budget_mib,
+              round(drain_bytes_per_second / 1048576, 1) AS drain_mib_per_s, round(headroom_seconds) AS headroom_s
+            FROM system.nodes ORDER BY length(node_id), node_id""";
+    private static final String LAG = """
+            SELECT table_name AS "table", stage, max(lag_ms) AS lag_ms,
+              count(*) FILTER (behind) AS partitions_behind, coalesce(arg_max(reason, lag_ms), '') AS reason
+            FROM system.watermarks GROUP BY 1, 2 ORDER BY 1, 3, 2""";
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+        cluster.local().ifPresent(local -> {
+            ClusterReport.printProcesses(local, out());
+            out().println();
+        });
+        Api api = cluster.api(TIMEOUT_MILLIS);
+        print(api, NODES);
+        out().println();
+        print(api, LAG);
+        return 0;
+    }
+
+    private void print(Api api, String sql) throws IOException {
+        try (InputStream answer =
+                api.postForStream("/v1/sql", Api.object().put("sql", sql)).body()) {
+            ResultTable.print(answer, out());
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidewater.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.cli.api.ApiException;
+import io.tidewater.cli.api.UnreachableException;
+import io.tidewater.cli.local.LaunchException;
+import io.tidewater.core.TidewaterException;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code tidewater} command. */
+@Command(
+        name = "tidewater",
+        version = "tidewater 0.1.0",
+        description = "A streaming lakehouse in which every stage says how far it has caught up.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        synopsisSubcommandLabel = "COMMAND",
+        usageHelpWidth = 100,
+        sortOptions = false,
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {"0:Done", "1:It failed", "2:A wrong argument or setting", "3:No cluster answers"},
+        subcommands = {
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            SqlCommand.class,
+            WatermarksCommand.class,
+            WaitCommand.class,
+            NodeCommand.class,
+            StoreCommand.class,
+            CommandLine.HelpCommand.class
+        })
+public final class Tidewater {
+    static final int UNREACHABLE = 3;
+
+    private Tidewater() {}
+
+    public static void main(String[] arguments) {
+        PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)), true);
+        System.exit(run(out, new PrintWriter(System.err, true, UTF_8), arguments));
+    }
+
+    /** Returns the exit code. */
+    public static int run(PrintWriter out, PrintWriter err, String... arguments) {
+        CommandLine command = new CommandLine(new Tidewater())
+                .setOut(out)
+                .setErr(err)
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler((mistake, _) -> explain(mistake))
+                .setExecutionExceptionHandler((failure, _, _) -> report(failure, err));
+        try {
+            if (arguments.length == 0) {
+                command.usage(err);
+                return ExitCode.USAGE;
+            }
+            return command.execute(arguments);
+        } finally {
+            out.flush();
+            err.flush();
+        }
+    }
+
+    /** How the user runs this program, for commands that can be pasted. */
+    static String commandName() {
+        return System.getProperty("tidewater.command", "tidewater");
+    }
+
+    /** Prints a foreseen failure as one message and a bug with its stack, and returns the exit code. */
+    static int report(Exception failure, PrintWriter err) {
+        switch (failure) {
+            case ApiException _, LaunchException _, UnreachableException _, IllegalArgumentException _ ->
+                err.println("Error: " + failure.getMessage());
+            case TidewaterException known -> err.println("Error: " + known.code() + ": " + known.getMessage());
+            case IOException _, UncheckedIOException _ ->
+                err.println("Error: " + (failure.getClass() == IOException.class ? failure.getMessage() : failure));
+            default -> failure.printStackTrace(err);
+        }
+        return switch (failure) {
+            case IllegalArgumentException _ -> ExitCode.USAGE;
+            case UnreachableException _ -> UNREACHABLE;
+            default -> ExitCode.SOFTWARE;
+        };
+    }
+
+    private static int explain(ParameterException mistake) {
+        PrintWriter err = mistake.getCommandLine().getErr();
+        err.println("Error: " + mistake.getMessage());
+        UnmatchedArgumentException.printSuggestions(mistake, err);
+        err.printf(
+                "See '%s --help'.%n", mistake.getCommandLine().getCommandSpec().qualifiedName());
+        return ExitCode.USAGE;
+    }
+}

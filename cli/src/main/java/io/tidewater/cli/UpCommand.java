@@ -1,0 +1,93 @@
+package io.tidewater.cli;
+
+import io.tidewater.cli.local.LocalCluster;
+import io.tidewater.cli.local.Plan;
+import io.tidewater.core.Deadline;
+import io.tidewater.server.Node;
+import io.tidewater.spi.node.Settings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description = {
+            "Start a local cluster, or whichever of its processes are not running.",
+            "It returns when they serve. The folder remembers the nodes, the ports and the settings."
+        })
+final class UpCommand extends Subcommand {
+    private static final int DEFAULT_PORT = 7400;
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            defaultValue = ClusterOptions.DEFAULT_DIRECTORY,
+            description = "The cluster's folder. Default: ${DEFAULT-VALUE}")
+    private Path directory;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes, at least 3. Default: 3")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "The store's port. Each node takes the next four. Default: 7400")
+    private @Nullable Integer port;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
+    private Map<String, String> changes = new HashMap<>();
+
+    @Option(names = "--unset", paramLabel = "KEY", description = "Forget a setting that was given earlier.")
+    private List<String> removals = new ArrayList<>();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "TIME",
+            defaultValue = "3m",
+            converter = Millis.class,
+            description = "How long to wait. Default: ${DEFAULT-VALUE}")
+    private long timeoutMillis;
+
+    @Override
+    public Integer call() {
+        new Settings(changes).verify(Node.SETTINGS);
+        LocalCluster cluster = LocalCluster.find(directory)
+                .map(this::amend)
+                .orElseGet(() -> LocalCluster.create(
+                        directory,
+                        Plan.of(
+                                Objects.requireNonNullElse(nodes, Plan.VOTERS),
+                                Objects.requireNonNullElse(port, DEFAULT_PORT),
+                                changes)));
+        cluster.up(Deadline.afterMillis(timeoutMillis), err()::println);
+        ClusterReport.printProcesses(cluster, out());
+        ClusterReport.printNextSteps(cluster, directory, out());
+        return 0;
+    }
+
+    private LocalCluster amend(LocalCluster cluster) {
+        Plan plan = cluster.plan();
+        if (port != null && port != plan.port()) {
+            throw new IllegalArgumentException(
+                    "The cluster in %s keeps its ports from %d on. For others, use a new --dir"
+                            .formatted(directory, plan.port()));
+        }
+        Map<String, String> settings = new HashMap<>(plan.settings());
+        removals.forEach(settings::remove);
+        settings.putAll(changes);
+        cluster.replan(Objects.requireNonNullElse(nodes, plan.nodes()), settings);
+        List<String> running = plan.nodeIds().stream()
+                .filter(id -> cluster.pidOf(id).isPresent())
+                .toList();
+        if (!settings.equals(plan.settings()) && !running.isEmpty()) {
+            err().println("The new settings reach " + String.join(", ", running) + " after 'down' and 'up'.");
+        }
+        return cluster;
+    }
+}

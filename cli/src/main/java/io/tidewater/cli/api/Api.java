@@ -1,0 +1,88 @@
+package io.tidewater.cli.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a cluster over HTTP, through a node that serves. It never repeats a request, since that might repeat a write.
+ *
+ * @param timeoutMillis what the node is given for each call
+ */
+public record Api(List<URI> nodes, @Nullable String key, long timeoutMillis) {
+    /** Time for the node's own TIMEOUT error, which says more, to arrive first. */
+    private static final long GRACE_MILLIS = 5_000;
+
+    private static final int MAX_ERROR_BYTES = 1 << 20;
+
+    public static String tablePath(String table) {
+        return "/v1/tables/" + URLEncoder.encode(table, UTF_8).replace("+", "%20");
+    }
+
+    public static ObjectNode object() {
+        return Http.JSON.createObjectNode();
+    }
+
+    public JsonNode get(String path) throws IOException {
+        return read(send(HttpRequest.newBuilder(choose().resolve(path + "?timeout_ms=" + timeoutMillis))));
+    }
+
+    public JsonNode post(String path, ObjectNode body) throws IOException {
+        return read(postForStream(path, body));
+    }
+
+    /** The caller closes the answer's body. */
+    public HttpResponse<InputStream> postForStream(String path, ObjectNode body) throws IOException {
+        String json = body.deepCopy().put("timeout_ms", timeoutMillis).toString();
+        return send(HttpRequest.newBuilder(choose().resolve(path))
+                .header("Content-Type", "application/json")
+                .POST(HttpRequest.BodyPublishers.ofString(json)));
+    }
+
+    /** The first node that serves, or else one that can at least say why it does not. */
+    public URI choose() {
+        URI fallback = null;
+        for (URI node : nodes) {
+            Health health = Health.of(node.resolve("/health"));
+            if (health.serves()) {
+                return node;
+            }
+            fallback = health.answers() ? node : fallback;
+        }
+        if (fallback == null) {
+            throw new UnreachableException("No node answers at " + nodes + ". Is the cluster up?");
+        }
+        return fallback;
+    }
+
+    private HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException {
+        if (key != null) {
+            request.header("Authorization", "Bearer " + key);
+        }
+        var reply = Http.send(
+                request.timeout(Duration.ofMillis(timeoutMillis + GRACE_MILLIS)),
+                HttpResponse.BodyHandlers.ofInputStream());
+        if (reply.statusCode() != 200) {
+            try (InputStream body = reply.body()) {
+                throw new ApiException(reply.statusCode(), new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8));
+            }
+        }
+        return reply;
+    }
+
+    private static JsonNode read(HttpResponse<InputStream> reply) throws IOException {
+        try (InputStream body = reply.body()) {
+            return Http.JSON.readTree(body);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package io.tidewater.cli.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * What a process says of itself.
+ *
+ * @param status of the HTTP answer, or 0 if none came
+ */
+public record Health(int status, JsonNode body) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    public static Health of(URI page) {
+        try {
+            var reply = Http.send(HttpRequest.newBuilder(page).timeout(TIMEOUT), HttpResponse.BodyHandlers.ofString());
+            return new Health(reply.statusCode(), Http.parseLeniently(reply.body()));
+        } catch (IOException _) {
+            return new Health(0, MissingNode.getInstance());
+        }
+    }
+
+    public boolean answers() {
+        return status != 0;
+    }
+
+    public boolean serves() {
+        return status == 200;
+    }
+
+    /** Empty once it serves. */
+    public Optional<String> waitingFor() {
+        if (serves()) {
+            return Optional.empty();
+        }
+        String fallback = body.at("/error/message").asText(answers() ? "HTTP " + status : "no answer");
+        return Optional.of(body.path("waiting_for").asText(fallback));
+    }
+}

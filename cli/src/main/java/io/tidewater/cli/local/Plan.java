@@ -1,0 +1,104 @@
+package io.tidewater.cli.local;
+
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * What a local cluster consists of. The store has the first port, and each node has the next four.
+ *
+ * @param settings those that the operator gave, for every node
+ */
+public record Plan(int format, int nodes, int port, Map<String, String> settings, String accessKey, String secretKey) {
+    public static final int VOTERS = 3;
+    static final String HOST = "127.0.0.1";
+    static final String BUCKET = "tidewater";
+    static final int PORTS_PER_NODE = 4;
+
+    private static final int FORMAT = 1;
+    private static final int MAX_PORT = 65_535;
+    private static final SecureRandom RANDOM = new SecureRandom();
+    private static final Set<String> RESERVED =
+            Set.of("node.id", "node.dir", "node.host", "node.advertised_host", "node.port", "cluster.voters");
+
+    public Plan {
+        if (format != FORMAT) {
+            throw new IllegalArgumentException("This version cannot read a cluster's plan of format " + format);
+        }
+        if (nodes < VOTERS) {
+            throw new IllegalArgumentException("A cluster needs at least 3 nodes, so that it survives losing one");
+        }
+        if (port < 1 || port + (long) PORTS_PER_NODE * nodes > MAX_PORT) {
+            throw new IllegalArgumentException("The ports of %d nodes do not fit from port %d".formatted(nodes, port));
+        }
+        for (String key : settings.keySet()) {
+            if (RESERVED.contains(key)) {
+                throw new IllegalArgumentException(
+                        "A local cluster chooses %s itself. To set it, run each node with 'node'".formatted(key));
+            }
+        }
+        settings = Map.copyOf(settings);
+    }
+
+    /** A plan with fresh keys for the store. */
+    public static Plan of(int nodes, int port, Map<String, String> settings) {
+        return new Plan(FORMAT, nodes, port, settings, randomHex(10), randomHex(20));
+    }
+
+    /** A plan on ports that are free at this moment. */
+    public static Plan onFreePorts(int nodes, Map<String, String> settings) {
+        return of(nodes, Ports.findFree(1 + PORTS_PER_NODE * nodes), settings);
+    }
+
+    public Plan with(int nodeCount, Map<String, String> newSettings) {
+        return new Plan(format, nodeCount, port, newSettings, accessKey, secretKey);
+    }
+
+    public List<String> nodeIds() {
+        return IntStream.rangeClosed(1, nodes).mapToObj(number -> "n" + number).toList();
+    }
+
+    String storeUrl() {
+        return "http://" + HOST + ":" + port;
+    }
+
+    int firstPortOf(String nodeId) {
+        int index = nodeIds().indexOf(nodeId);
+        if (index < 0) {
+            throw new IllegalArgumentException("The cluster has no node " + nodeId);
+        }
+        return port + 1 + PORTS_PER_NODE * index;
+    }
+
+    /** All but the node's folder and size. The operator's settings win. */
+    Map<String, String> settingsOf(String nodeId) {
+        Map<String, String> all = new TreeMap<>();
+        all.put("node.id", nodeId);
+        all.put("node.host", HOST);
+        all.put("node.port", Integer.toString(firstPortOf(nodeId)));
+        all.put("node.roles", nodeIds().indexOf(nodeId) < VOTERS ? "controller,ingest,query" : "ingest,query");
+        all.put(
+                "cluster.voters",
+                nodeIds().stream()
+                        .limit(VOTERS)
+                        .map(voter -> voter + "@" + HOST + ":" + firstPortOf(voter))
+                        .collect(Collectors.joining(",")));
+        all.put("store.url", storeUrl());
+        all.put("store.bucket", BUCKET);
+        all.put("store.access_key", accessKey);
+        all.put("store.secret_key", secretKey);
+        all.putAll(settings);
+        return all;
+    }
+
+    private static String randomHex(int lengthBytes) {
+        byte[] bytes = new byte[lengthBytes];
+        RANDOM.nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+}

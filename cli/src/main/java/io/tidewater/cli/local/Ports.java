@@ -1,0 +1,49 @@
+package io.tidewater.cli.local;
+
+import io.tidewater.core.Deadline;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Blocks of consecutive loopback ports. */
+final class Ports {
+    private static final int LOWEST = 20_000;
+    /** Outgoing connections take ports from here on, and could take a node's while it is down. */
+    private static final int FIRST_EPHEMERAL = 32_768;
+
+    private static final int TRIES = 100;
+
+    private Ports() {}
+
+    static int findFree(int count) {
+        return ThreadLocalRandom.current()
+                .ints(TRIES, LOWEST, FIRST_EPHEMERAL - count)
+                .filter(first -> firstBusy(first, count).isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new LaunchException("Found no " + count + " free ports in a row"));
+    }
+
+    /** Waits, since a process that has just been killed keeps its ports for a moment. */
+    static void requireFree(int first, int count, Deadline deadline) {
+        if (!Polling.until(deadline, () -> firstBusy(first, count).isEmpty())) {
+            throw new LaunchException("Port %d is in use. Stop what listens there, or give a new cluster another --port"
+                    .formatted(firstBusy(first, count).orElse(first)));
+        }
+    }
+
+    private static OptionalInt firstBusy(int first, int count) {
+        return IntStream.range(first, first + count).filter(Ports::isBusy).findFirst();
+    }
+
+    private static boolean isBusy(int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.bind(new InetSocketAddress(Plan.HOST, port));
+            return false;
+        } catch (IOException _) {
+            return true;
+        }
+    }
+}
