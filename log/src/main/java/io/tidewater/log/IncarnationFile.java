@@ -21,16 +21,26 @@ final class IncarnationFile {
         this.path = folder.resolve("incarnation");
     }
 
+    /** 0 if there is none. A damaged file counts as a lost disk. */
+    long read() {
+        try {
+            String text = Files.exists(path) ? new String(Files.readAllBytes(path), US_ASCII) : "";
+            return text.matches("\\d{1,18}") ? Long.parseLong(text) : 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + path, e);
+        }
+    }
+
     void record(long incarnation) {
         if (incarnation == 0 || incarnation == recorded) {
             return;
         }
-        String text = Long.toString(incarnation);
         try {
-            if (!Files.exists(path) || !new String(Files.readAllBytes(path), US_ASCII).equals(text)) {
+            if (read() != incarnation) {
                 Path fresh = path.resolveSibling("incarnation.new");
                 Files.deleteIfExists(fresh);
-                Files.writeString(fresh, text, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+                Files.writeString(
+                        fresh, Long.toString(incarnation), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
                 Files.move(fresh, path, StandardCopyOption.ATOMIC_MOVE);
             }
         } catch (IOException e) {

@@ -85,6 +85,11 @@ public final class LogPart implements AutoCloseable {
         return part;
     }
 
+    /** The cluster incarnation that the logs in this node's folder belong to, or 0 if there are none. */
+    public static long incarnationOnDisk(NodeContext context) {
+        return new IncarnationFile(context.directory().resolve("log")).read();
+    }
+
     public PartitionLogs logs() {
         return logs;
     }
