@@ -8,23 +8,25 @@ import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.query.sql.tree.Query;
-import io.tidewater.query.sql.tree.SqlPrinter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Asks DuckDB for a query's names and types, against empty stand-ins for its inputs. It serves one planning. */
 final class Binder {
     private final Engine engine;
-    private final UnaryOperator<Query> fillParameters;
+    private final int parameterCount;
+    private final List<@Nullable Object> parameters;
     private final Deadline deadline;
     private final Map<String, Input> stubs = new HashMap<>();
 
-    Binder(Engine engine, UnaryOperator<Query> fillParameters, Deadline deadline) {
+    /** The parameters may be left out. */
+    Binder(Engine engine, int parameterCount, List<@Nullable Object> parameters, Deadline deadline) {
         this.engine = engine;
-        this.fillParameters = fillParameters;
+        this.parameterCount = parameterCount;
+        this.parameters = parameters;
         this.deadline = deadline;
     }
 
@@ -33,8 +35,11 @@ final class Binder {
     }
 
     Engine.Description describe(Query query) {
-        return engine.describe(
-                new Statement(SqlPrinter.print(fillParameters.apply(query)), List.of(), stubs), deadline);
+        return engine.describe(new Statement(print(query), parameters, stubs), deadline);
+    }
+
+    String print(Query query) {
+        return Arguments.print(query, parameterCount);
     }
 
     /** Empty if the query does not bind on its own, as when it names a column or a CTE of an enclosing one. */

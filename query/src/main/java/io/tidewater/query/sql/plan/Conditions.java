@@ -4,6 +4,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Exprs;
 import io.tidewater.query.sql.tree.Operator;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,16 @@ public final class Conditions {
         Conditions conditions = new Conditions(columns);
         conjuncts.forEach(conditions::inspect);
         return List.copyOf(conditions.found);
+    }
+
+    static boolean namesKeys(List<Condition> conditions, TableDefinition table) {
+        return conditions.stream()
+                .anyMatch(found -> found.column().fieldId() == table.keyFieldId() && found.kind() == Kind.ONE_OF);
+    }
+
+    static boolean hasStartTime(List<Condition> conditions, TableDefinition table) {
+        return conditions.stream()
+                .anyMatch(found -> found.column().fieldId() == table.timeFieldId() && found.kind() != Kind.AT_MOST);
     }
 
     /** The column, if the expression rounds one down in time. */

@@ -21,28 +21,40 @@ final class Scope {
     private final List<Relation.Join> joins = new ArrayList<>();
     private boolean hasStrangers;
 
-    /** A condition of the outermost join sees both its sides, even those of a SEMI or ANTI join. */
+    /** The scope of a FROM clause, or of the two sides of one join. */
     Scope(List<Relation> relations, Map<String, Source> sources) {
         this.sources = sources;
         relations.forEach(this::add);
     }
 
+    /** The relations whose columns can be named from above, which the right side of a SEMI or ANTI join is not. */
+    static List<Relation> visible(Relation relation) {
+        if (!(relation instanceof Relation.Join join)) {
+            return List.of(relation);
+        }
+        List<Relation> leaves = new ArrayList<>(visible(join.left()));
+        if (!onlyFilters(join)) {
+            leaves.addAll(visible(join.right()));
+        }
+        return leaves;
+    }
+
+    private static boolean onlyFilters(Relation.Join join) {
+        return join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI;
+    }
+
     private void add(Relation relation) {
-        if (relation instanceof Relation.Join join) {
-            joins.add(join);
-            add(join.left());
-            if (join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI) {
-                hasStrangers = true;
+        relation.nodes(Relation.Join.class).forEach(joins::add);
+        hasStrangers |= joins.stream().anyMatch(Scope::onlyFilters);
+        for (Relation leaf : visible(relation)) {
+            if (leaf instanceof Relation.Table table
+                    && sources.containsKey(table.name())
+                    && table.alias().columns().isEmpty()
+                    && table.alias().sample().isEmpty()) {
+                members.add(table);
             } else {
-                add(join.right());
+                hasStrangers = true;
             }
-        } else if (relation instanceof Relation.Table table
-                && sources.containsKey(table.name())
-                && table.alias().columns().isEmpty()
-                && table.alias().sample().isEmpty()) {
-            members.add(table);
-        } else {
-            hasStrangers = true;
         }
     }
 

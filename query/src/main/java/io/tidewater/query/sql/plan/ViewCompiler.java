@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Checks that a SELECT can be kept up to date from partial rows, and splits it. Any thread may call, and it blocks. */
@@ -70,7 +69,7 @@ public final class ViewCompiler {
         List<Column> fields = new ArrayList<>(table.schema(view.schemaVersion()).columns());
         fields.addAll(List.of(Column.PARTITION, Column.POSITION));
         Source source = new Source.Table(table, fields);
-        Binder binder = new Binder(engine, UnaryOperator.identity(), deadline);
+        Binder binder = new Binder(engine, 0, List.of(), deadline);
         binder.declare(INPUT, source.columns());
         requireDistinctNames(binder.describe(block).columns());
 

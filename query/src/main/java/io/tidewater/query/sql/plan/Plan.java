@@ -1,0 +1,12 @@
+package io.tidewater.query.sql.plan;
+
+import io.tidewater.core.batch.ResultColumn;
+import java.util.List;
+
+/**
+ * How to answer a SELECT at any cut. All its SQL takes the statement's own parameters and then, as one more, the moment
+ * at which the statement began.
+ *
+ * @param sql what the coordinator runs over the reads
+ */
+public record Plan(String sql, List<Read> reads, List<ResultColumn> columns) {}

@@ -1,0 +1,189 @@
+package io.tidewater.query.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.sql.plan.ParsedSelect;
+import io.tidewater.query.sql.statement.Command;
+import io.tidewater.query.sql.statement.Definitions;
+import io.tidewater.query.sql.tree.Expr;
+import io.tidewater.query.sql.tree.Item;
+import io.tidewater.query.sql.tree.Operator;
+import io.tidewater.query.sql.tree.Parser;
+import io.tidewater.query.sql.tree.Query;
+import io.tidewater.query.sql.tree.Relation;
+import io.tidewater.query.sql.tree.Select;
+import io.tidewater.query.sql.tree.SqlErrors;
+import io.tidewater.query.sql.tree.SqlPrinter;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Runs INSERT as one batch. Each value is read twice: converted to its column's type or else NULL, and whether it was
+ * NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
+ */
+final class Inserts {
+    private final Names names;
+    private final Parser parser;
+    private final Selects selects;
+    private final RowWriter writer;
+
+    Inserts(Names names, Parser parser, Selects selects, RowWriter writer) {
+        this.names = names;
+        this.parser = parser;
+        this.selects = selects;
+        this.writer = writer;
+    }
+
+    /** The head has no acknowledgment if there were no rows to write. */
+    QueryPage.Head run(Command.Insert insert, RunningQuery query) {
+        TableDefinition table;
+        Selects.Planned planned;
+        ColumnBatch batch;
+        try {
+            table = target(insert, query.access(), query.deadline());
+            query.addTables(List.of(table.name()));
+            List<Column> columns = columns(insert, table);
+            Query source = parser.parse(query.sql(), insert.start(), query.deadline());
+            Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
+            planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
+            if (values.isEmpty()) {
+                requireWidth(planned.plan().columns().size(), columns);
+            }
+            batch = collect(planned.start(sql -> values.isPresent() ? sql : converting(sql, columns)), columns);
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+        }
+        WriteAck ack = batch.rowCount() == 0 ? null : write(table, batch, query);
+        query.addRows(batch.rowCount());
+        return new QueryPage.Head(
+                List.of(), planned.snapshot().token(), planned.snapshot().behind(), ack);
+    }
+
+    List<ResultColumn> describeParameters(Command.Insert insert, String sql, Access access, Deadline deadline) {
+        List<Column> columns = columns(insert, target(insert, access, deadline));
+        Query source = parser.parse(sql, insert.start(), deadline);
+        Query typed = mapValues(
+                        source,
+                        columns,
+                        row -> pairs(row::get, columns).stream()
+                                .filter(Expr.Cast.class::isInstance)
+                                .toList())
+                .orElse(source);
+        return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
+    }
+
+    private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
+        try {
+            return query.await(writer.write(table.id(), batch, query.request().level(), query.deadline()));
+        } catch (TidewaterException e) {
+            throw e.problem().outcome() == null
+                    ? new TidewaterException(
+                            e.problem()
+                                    .withOutcome(
+                                            e.code() == ErrorCode.INVALID_ROW ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN),
+                            e)
+                    : e;
+        }
+    }
+
+    private TableDefinition target(Command.Insert insert, Access access, Deadline deadline) {
+        return names.require(insert.table(), access, Access.Right.WRITE, deadline)
+                .require(Command.ObjectKind.TABLE)
+                .table();
+    }
+
+    private static List<Column> columns(Command.Insert insert, TableDefinition table) {
+        List<Column> columns = insert.columns().stream()
+                .map(name -> Definitions.column(table.schema(), name))
+                .toList();
+        if (Set.copyOf(columns).size() != columns.size()) {
+            throw SqlErrors.invalid("INSERT names a column twice");
+        }
+        return columns.isEmpty() ? table.schema().columns() : columns;
+    }
+
+    /** A bare VALUES is converted value by value, before DuckDB looks for one type for all of a column. */
+    private static Optional<Query> mapValues(Query source, List<Column> columns, UnaryOperator<List<Expr>> change) {
+        if (source.body() instanceof Select select
+                && select.from() instanceof Relation.Values values
+                && source.equals(Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), values, null)))) {
+            values.rows().forEach(row -> requireWidth(row.size(), columns));
+            return Optional.of(source.withBody(select.withFrom(
+                    new Relation.Values(values.rows().stream().map(change).toList(), values.alias()))));
+        }
+        return Optional.empty();
+    }
+
+    private static String converting(String sql, List<Column> columns) {
+        return pairs(index -> new Expr.Positional(index + 1), columns).stream()
+                .map(SqlPrinter::print)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
+    }
+
+    private static List<Expr> pairs(IntFunction<Expr> values, List<Column> columns) {
+        List<Expr> pairs = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            pairs.add(
+                    new Expr.Cast(values.apply(index), columns.get(index).type().toString(), true));
+            pairs.add(Operator.IS_NULL.of(values.apply(index)));
+        }
+        return pairs;
+    }
+
+    private static void requireWidth(int width, List<Column> columns) {
+        if (width != columns.size()) {
+            throw SqlErrors.invalid("INSERT has %d values for %d columns", width, columns.size());
+        }
+    }
+
+    private static ColumnBatch collect(BatchStream pairs, List<Column> columns) {
+        BatchBuilder rows = new BatchBuilder(columns);
+        for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
+            int before = rows.rowCount();
+            for (int index = 0; index < columns.size(); index++) {
+                ColumnVector converted = batch.column(2 * index);
+                requireConverted(converted, batch.column(2 * index + 1), columns.get(index), before);
+                rows.column(index).addRows(converted, 0, batch.rowCount());
+            }
+            if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+                throw Problem.of(
+                                ErrorCode.TOO_LARGE,
+                                "An INSERT is one atomic batch of at most %d MiB; insert the rows in parts"
+                                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20))
+                        .toException();
+            }
+        }
+        return rows.buildForWrite();
+    }
+
+    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, int rowsBefore) {
+        for (int row = 0; converted.hasNulls() && row < converted.rowCount(); row++) {
+            if (converted.isNull(row) && !(wasNull.booleanAt(row) && column.nullable())) {
+                throw BatchCheck.invalidValue(
+                        rowsBefore + row,
+                        column,
+                        wasNull.booleanAt(row) ? "it cannot be NULL" : "the value is not a valid " + column.type());
+            }
+        }
+    }
+}

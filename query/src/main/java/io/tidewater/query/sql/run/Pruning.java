@@ -1,0 +1,124 @@
+package io.tidewater.query.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.sql.plan.Arguments;
+import io.tidewater.query.sql.plan.Conditions.Condition;
+import io.tidewater.query.sql.plan.Constants;
+import io.tidewater.query.sql.plan.ViewPlan;
+import io.tidewater.query.sql.tree.Expr;
+import io.tidewater.query.sql.tree.Item;
+import io.tidewater.query.sql.tree.Query;
+import io.tidewater.query.sql.tree.Relation;
+import io.tidewater.query.sql.tree.Select;
+import io.tidewater.query.sql.tree.TypeNames;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Gives a plan's conditions their values for one statement. A condition whose value is in any doubt is left out. */
+final class Pruning {
+    /** A longer list is worked out only if Java can do so alone. */
+    private static final int MAX_ENGINE_VALUES = 500;
+
+    private final Engine engine;
+    private final Arguments arguments;
+    private final Deadline deadline;
+
+    Pruning(Engine engine, Arguments arguments, Deadline deadline) {
+        this.engine = engine;
+        this.arguments = arguments;
+        this.deadline = deadline;
+    }
+
+    List<ColumnFilter> filters(List<Condition> conditions) {
+        List<ColumnFilter> filters = new ArrayList<>();
+        for (Condition condition : conditions) {
+            int fieldId = condition.column().fieldId();
+            inJava(condition)
+                    .or(() -> inEngine(condition))
+                    .map(values -> switch (condition.kind()) {
+                        case AT_LEAST -> new ColumnFilter(fieldId, values.getFirst(), null, List.of());
+                        case AT_MOST -> new ColumnFilter(fieldId, null, values.getFirst(), List.of());
+                        case ONE_OF -> new ColumnFilter(fieldId, null, null, values);
+                    })
+                    .ifPresent(filters::add);
+        }
+        return filters;
+    }
+
+    /** What filters on a view's keys say about its table's rows. */
+    static List<ColumnFilter> rowFilters(ViewPlan view, List<ColumnFilter> keyFilters) {
+        List<ColumnFilter> filters = new ArrayList<>();
+        for (ColumnFilter filter : keyFilters) {
+            int key = filter.fieldId() - Column.FIRST_USER_FIELD_ID;
+            view.plainColumn(key)
+                    .ifPresent(column -> filters.add(
+                            new ColumnFilter(column.fieldId(), filter.lower(), filter.upper(), filter.anyOf())));
+            // No row is earlier than the start of its interval, except that years before 1 round toward zero.
+            if (filter.lower() instanceof Long lower && lower >= 0) {
+                view.truncatedColumn(key)
+                        .ifPresent(column -> filters.add(new ColumnFilter(column.fieldId(), lower, null, List.of())));
+            }
+        }
+        return filters;
+    }
+
+    private Optional<List<Object>> inJava(Condition condition) {
+        return all(condition.values().stream()
+                .map(value -> Constants.evaluate(value, arguments)
+                        .flatMap(found -> Constants.asFilterValue(
+                                found, condition.column().type())))
+                .toList());
+    }
+
+    /** DuckDB reads a string as the column's type, and any other value keeps its own. */
+    private Optional<List<Object>> inEngine(Condition condition) {
+        if (condition.values().size() > MAX_ENGINE_VALUES) {
+            return Optional.empty();
+        }
+        ColumnType type = condition.column().type();
+        List<Item> items = new ArrayList<>();
+        for (Expr value : condition.values()) {
+            items.add(Item.of(value));
+            items.add(Item.of(new Expr.Cast(value, type.toString(), true)));
+        }
+        String sql = arguments.print(Query.of(Select.of(items, new Relation.None(), null)));
+        try (BatchStream result = engine.run(new Statement(sql, arguments.values(), Map.of()), deadline)) {
+            List<Optional<ColumnType>> types = result.columns().stream()
+                    .map(column -> TypeNames.stored(column.sqlType()))
+                    .toList();
+            ColumnBatch row = result.drain().getFirst();
+            List<Optional<Object>> values = new ArrayList<>();
+            for (int index = 0; index < items.size(); index += 2) {
+                int own = index;
+                values.add(types.get(own)
+                        .map(found -> row.column(found.equals(ColumnType.TEXT) ? own + 1 : own)
+                                .valueAt(0))
+                        .flatMap(found -> Constants.asFilterValue(found, type)));
+            }
+            return all(values);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            // The query itself will report it, if it ever needs the value.
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<List<Object>> all(List<Optional<Object>> values) {
+        return values.stream().allMatch(Optional::isPresent)
+                ? Optional.of(values.stream().map(Optional::orElseThrow).toList())
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,67 @@
+package io.tidewater.query.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.stage.Cuts;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** The one cut at which a statement reads each of its tables, with that table's views and indexes. */
+final class Snapshot {
+    private final Map<Long, Cuts.Chosen> chosen = new LinkedHashMap<>();
+    private final Map<Long, Long> estimates = new HashMap<>();
+    private final TableSizes sizes;
+    private final long smallRows;
+    private final RunningQuery query;
+
+    /** Blocks until the cuts are chosen. A table of up to {@code smallRows} counts as small. */
+    Snapshot(Collection<Long> tableIds, Readers readers, long smallRows, RunningQuery query) {
+        this.sizes = new TableSizes(readers.catalog());
+        this.smallRows = smallRows;
+        this.query = query;
+        QueryRequest request = query.request();
+        Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
+        for (long tableId : tableIds) {
+            choices.computeIfAbsent(
+                    tableId,
+                    _ -> readers.cuts()
+                            .get()
+                            .choose(tableId, request.after(), request.at(), request.staleOk(), query.deadline()));
+        }
+        choices.forEach((tableId, choice) -> chosen.put(tableId, query.await(choice)));
+    }
+
+    Cut cut(long tableId) {
+        return Objects.requireNonNull(chosen.get(tableId)).cut();
+    }
+
+    Token token() {
+        return Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
+    }
+
+    List<Laggard> behind() {
+        return chosen.values().stream().flatMap(cut -> cut.behind().stream()).toList();
+    }
+
+    /** Only the statement's own thread may ask about sizes. */
+    long estimatedRows(long tableId) {
+        return estimates.computeIfAbsent(tableId, _ -> sizes.estimateRows(cut(tableId), query.deadline()));
+    }
+
+    boolean isSmall(long tableId) {
+        return estimatedRows(tableId) <= smallRows;
+    }
+
+    Set<Long> smallTables() {
+        return chosen.keySet().stream().filter(this::isSmall).collect(Collectors.toUnmodifiableSet());
+    }
+}
