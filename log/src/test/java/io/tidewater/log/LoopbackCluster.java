@@ -10,6 +10,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.Unsealed;
 import io.tidewater.spi.table.TableDefinition;
@@ -108,6 +109,13 @@ final class LoopbackCluster implements AutoCloseable {
         publish();
     }
 
+    /** Issues a new epoch for the partitions that one node led. */
+    synchronized void failOver(String from, String to) {
+        assignments.replaceAll(
+                old -> old.leader().equals(from) ? new Assignment(old.epoch() + 1, to, runId(to), NODES, NODES) : old);
+        publish();
+    }
+
     void awaitServing() {
         eventually("every partition is served in its newest epoch", () -> {
             List<Assignment> wanted = state.table(TABLE).assignments();
@@ -126,7 +134,7 @@ final class LoopbackCluster implements AutoCloseable {
 
     /** Commits all that a node has to seal, and returns the number of rows. */
     long seal(String nodeId, Consumer<Unsealed> inspect) {
-        Map<Integer, io.tidewater.spi.log.LogMark> ends = new HashMap<>();
+        Map<Integer, LogMark> ends = new HashMap<>();
         durable().forEach(partition -> ends.put(partition.partition(), partition.to()));
         try (Unsealed unsealed =
                 log(nodeId).sealSource().unsealed(TABLE, ends, Long.MAX_VALUE).join()) {

@@ -1,5 +1,7 @@
 package io.tidewater.log.protocol;
 
+import static io.tidewater.log.protocol.FairShares.SHARED;
+
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
@@ -13,19 +15,10 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides whether a write is sequenced. Up to {@link #SHARED} of each budget is open to all. The rest is kept for light
- * users: the smaller a producer's and its table's part of the backlog is beside the heaviest, the further they may go. So
- * a flood levels off where it starts to be refused, and quiet producers pass above it.
- */
+/** Decides whether a write is sequenced: only if a quorum has room for it, within its sender's fair share. */
 final class Admission {
     /** A follower this full is sent nothing that a quorum can do without. */
     static final float OVERFULL = 1.25f;
-
-    private static final double SHARED = 0.8;
-
-    /** A user this many times lighter than the heaviest may use the whole budget. */
-    private static final double LIGHTEST_RATIO = 16;
 
     /** Answers that are held back take about 200 bytes each. */
     private static final int MAX_WAITERS = 200_000;
@@ -59,8 +52,7 @@ final class Admission {
     private final Leaders leaders;
     private final Trimmer trimmer;
     private final FlowMeter flow = new FlowMeter();
-    private final Usage heaviestProducer = new Usage();
-    private final Usage heaviestTable = new Usage();
+
     private final Map<Cause, LongAdder> refusals = new EnumMap<>(Cause.class);
     private long lastDrainedBytes;
     private long flowingMillis;
@@ -92,16 +84,14 @@ final class Admission {
             return diskFull();
         }
         Usage table = leadership.partition.table.usage;
-        double turnover = (double) backlog.drainedBytes() / limits.backlogBytes();
+
         // A batch bigger than a budget has to pass some time, so none counts for more than half of one.
         double added = Math.min(0.5, (double) bytes / limits.backlogBytes());
         double own = budgetFill() + added;
         double followers = leadership.followerFill(now) + added;
         double unreplicated = replicationFill() + Math.min(0.5, (double) bytes / limits.unreplicatedBytes());
         if (Math.max(own, Math.max(followers, unreplicated)) > SHARED) {
-            double allowed = allowedFill(
-                    lightness(producer, heaviestProducer, bytes, turnover),
-                    lightness(table, heaviestTable, bytes, turnover));
+            double allowed = local.shares().allowedFill(producer, table, bytes);
             if (own > allowed || followers > allowed) {
                 Cause cause = own > allowed ? Cause.BACKLOG : Cause.FOLLOWERS;
                 return refuse(cause, millisToDrain(Math.max(own, followers) - allowed, now));
@@ -110,10 +100,7 @@ final class Admission {
                 return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);
             }
         }
-        producer.add(bytes, turnover);
-        table.add(bytes, turnover);
-        heaviestProducer.raiseTo(producer, turnover);
-        heaviestTable.raiseTo(table, turnover);
+        local.shares().charge(producer, table, bytes);
         leaders.countUnreplicated(bytes);
         return null;
     }
@@ -122,6 +109,15 @@ final class Admission {
     @Nullable
     Problem admitWaiter() {
         return leaders.waiters() < 2 * MAX_WAITERS ? null : refuse(Cause.REPLICATION, Timing.PING_MILLIS);
+    }
+
+    /** For a status call's fence, which may use the room between full and overfull. */
+    @Nullable
+    Problem admitFence(Leadership leadership) {
+        if (!leadership.hasQuorum(local.now())) {
+            return noQuorum();
+        }
+        return budgetFill() < OVERFULL ? null : refuse(Cause.BACKLOG, millisToDrain(0, local.now()));
     }
 
     Problem noQuorum() {
@@ -138,6 +134,7 @@ final class Admission {
     }
 
     Load tick(long nowMillis) {
+        local.shares().tick(nowMillis);
         flow.sample(nowMillis, backlog.addedBytes(), backlog.drainedBytes());
         double fill = fill();
         if (backlog.drainedBytes() != lastDrainedBytes || fill < SHARED / 4) {
@@ -178,17 +175,6 @@ final class Admission {
         // Two followers can make a quorum while this node's own disk falls behind.
         double unsynced = (double) local.wal().unsyncedBytes() / 8 / limits.unreplicatedBytes();
         return Math.max(Math.max(window, unsynced), (double) leaders.waiters() / MAX_WAITERS);
-    }
-
-    /** From 0 for the heaviest user to 1. */
-    private static double lightness(Usage user, Usage heaviest, int bytes, double turnover) {
-        double ratio = heaviest.bytes(turnover) / (user.bytes(turnover) + bytes);
-        return Math.clamp(Math.log(ratio) / Math.log(LIGHTEST_RATIO), 0, 1);
-    }
-
-    /** Being light in either way earns most of the reserve, and the last of it takes both. */
-    private static double allowedFill(double producer, double table) {
-        return SHARED + (1 - SHARED) * (0.75 * Math.max(producer, table) + 0.25 * Math.min(producer, table));
     }
 
     /** The longer nothing has drained, the longer it is likely to stay so. */

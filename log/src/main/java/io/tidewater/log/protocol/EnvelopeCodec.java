@@ -30,6 +30,7 @@ import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** A tag byte for each message and item, then its components in order, big-endian. Lists and bytes have an i32 length. */
 public final class EnvelopeCodec implements Codec<Envelope> {
@@ -37,11 +38,11 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     public void encode(Envelope envelope, ByteBuf out) {
         out.writeLong(envelope.incarnation()).writeLong(envelope.runId());
         switch (envelope.message()) {
-            case Ping(long sentMillis, long session) ->
-                out.writeByte(1).writeLong(sentMillis).writeLong(session);
-            case Pong(long askerRunId, long sentMillis, long session, float fill) -> {
+            case Ping(long sentMillis, long session, Heaviest heaviest) ->
+                writeHeaviest(heaviest, out.writeByte(1).writeLong(sentMillis).writeLong(session));
+            case Pong(long askerRunId, long sentMillis, long session, float fill, Heaviest heaviest) -> {
                 out.writeByte(2).writeLong(askerRunId).writeLong(sentMillis);
-                out.writeLong(session).writeFloat(fill);
+                writeHeaviest(heaviest, out.writeLong(session).writeFloat(fill));
             }
             case SessionEnded() -> out.writeByte(3);
             case Push(long session, long from, long through, boolean opensSession, List<Item> items) -> {
@@ -66,8 +67,8 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         long runId = in.readLong();
         int tag = in.readByte();
         Message message = switch (tag) {
-            case 1 -> new Ping(in.readLong(), in.readLong());
-            case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat());
+            case 1 -> new Ping(in.readLong(), in.readLong(), readHeaviest(in));
+            case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readHeaviest(in));
             case 3 -> new SessionEnded();
             case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in));
             case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in));
@@ -87,11 +88,15 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     }
 
     private static List<Item> readItems(ByteBuf in) {
-        List<Item> items = new ArrayList<>();
+        return readList(in, () -> new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in)));
+    }
+
+    private static <T> List<T> readList(ByteBuf in, Supplier<T> readOne) {
+        List<T> list = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
-            items.add(new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in)));
+            list.add(readOne.get());
         }
-        return items;
+        return list;
     }
 
     private static void writeBody(Item.Body body, ByteBuf out) {
@@ -106,9 +111,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case Install(MemorySegment snapshot) -> writeBytes(snapshot, out.writeByte(7));
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
             case Fence() -> out.writeByte(9);
-            case Fenced(LogSummary log, boolean counts, long leaseMillis, long leaseHolder) -> {
+            case Fenced(LogSummary log, boolean counts, List<Item.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
-                out.writeBoolean(counts).writeLong(leaseMillis).writeLong(leaseHolder);
+                out.writeBoolean(counts).writeInt(leases.size());
+                leases.forEach(lease -> out.writeLong(lease.holderRunId()).writeLong(lease.leftMillis()));
             }
             case Fetch(long ticket, LogSummary log, LogMark target) -> {
                 writeSummary(log, out.writeByte(11).writeLong(ticket));
@@ -131,7 +137,11 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 7 -> new Install(readBytes(in));
             case 8 -> new Refused(in.readInt());
             case 9 -> new Fence();
-            case 10 -> new Fenced(readSummary(in), in.readBoolean(), in.readLong(), in.readLong());
+            case 10 ->
+                new Fenced(
+                        readSummary(in),
+                        in.readBoolean(),
+                        readList(in, () -> new Item.Lease(in.readLong(), in.readLong())));
             case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in));
             case 12 -> new Fetched(in.readLong(), in.readBoolean());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
@@ -149,6 +159,14 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         return bytes;
     }
 
+    private static void writeHeaviest(Heaviest heaviest, ByteBuf out) {
+        out.writeFloat(heaviest.producerBytes()).writeFloat(heaviest.tableBytes());
+    }
+
+    private static Heaviest readHeaviest(ByteBuf in) {
+        return new Heaviest(in.readFloat(), in.readFloat());
+    }
+
     private static void writeMark(LogMark mark, ByteBuf out) {
         out.writeLong(mark.recordNumber()).writeLong(mark.position());
     }
@@ -163,11 +181,6 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     }
 
     private static LogSummary readSummary(ByteBuf in) {
-        long committed = in.readLong();
-        List<LogMark> epochEnds = new ArrayList<>(2);
-        for (int left = in.readInt(); left > 0; left--) {
-            epochEnds.add(readMark(in));
-        }
-        return new LogSummary(committed, epochEnds);
+        return new LogSummary(in.readLong(), readList(in, () -> readMark(in)));
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 
 /** The part of a {@link Message} that concerns one partition in one epoch. */
 public record Item(PartitionId partition, int epoch, Body body) {
@@ -42,10 +43,15 @@ public record Item(PartitionId partition, int epoch, Body body) {
      * A replica's answer to a fence.
      *
      * @param counts whether it is sure to hold all that it ever acknowledged
-     * @param leaseMillis how much longer an earlier leader may rely on it
-     * @param leaseHolder the run of that leader, or 0 if it is not known
      */
-    public record Fenced(LogSummary log, boolean counts, long leaseMillis, long leaseHolder) implements Body {}
+    public record Fenced(LogSummary log, boolean counts, List<Lease> leases) implements Body {}
+
+    /**
+     * How much longer an earlier leader may rely on a replica.
+     *
+     * @param holderRunId 0 if it is not known
+     */
+    public record Lease(long holderRunId, long leftMillis) {}
 
     /** New leader to the replica with the highest log: send what follows my log, towards {@code target}. */
     public record Fetch(long ticket, LogSummary log, LogMark target) implements Body {}

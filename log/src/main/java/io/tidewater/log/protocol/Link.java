@@ -131,7 +131,8 @@ final class Link {
 
     void ping() {
         pingedMillis = local.now();
-        local.send(nodeId, new Message.Ping(pingedMillis, session));
+        local.send(
+                nodeId, new Message.Ping(pingedMillis, session, local.shares().own()));
     }
 
     void onPong(Message.Pong pong) {
@@ -142,6 +143,7 @@ final class Link {
         heardMillis = local.now();
         disconnected = false;
         fill = pong.fill();
+        local.shares().heardInPong(nodeId, pong.heaviest(), heardMillis);
         if (pong.session() != session) {
             switchSession(pong.session());
         }

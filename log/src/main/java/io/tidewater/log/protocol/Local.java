@@ -12,7 +12,8 @@ record Local(
         Surroundings world,
         RandomGenerator random,
         Wal wal,
-        Backlog backlog) {
+        Backlog backlog,
+        FairShares shares) {
     long now() {
         return world.nowMillis();
     }

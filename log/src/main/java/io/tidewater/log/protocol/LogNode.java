@@ -64,7 +64,9 @@ public final class LogNode {
             RandomGenerator random,
             Metrics metrics) {
         Wal wal = new Wal(disk, limits.segmentBytes(), random);
-        local = new Local(nodeId, runId, limits, world, random, wal, new Backlog());
+        Backlog backlog = new Backlog();
+        local = new Local(
+                nodeId, runId, limits, world, random, wal, backlog, new FairShares(backlog, limits.backlogBytes()));
         reader = new HotReader(wal);
         partitions = new Partitions(local, reader);
         leaders = new Leaders(local, partitions);
@@ -293,9 +295,7 @@ public final class LogNode {
         if (!mayHaveFallenBehind) {
             return;
         }
-        Boolean caughtUp = partitions.all().stream()
-                .allMatch(partition ->
-                        partition.counts || !partition.assignment().replicas().contains(local.nodeId()));
+        Boolean caughtUp = partitions.all().stream().allMatch(partition -> partition.counts);
         mayHaveFallenBehind = !caughtUp;
         if (!caughtUp.equals(reportedCaughtUp)) {
             reportedCaughtUp = caughtUp;

@@ -8,14 +8,14 @@ import java.util.List;
  */
 public sealed interface Message {
     /** Asks for a lease and, with session 0, for a fresh session. */
-    record Ping(long sentMillis, long session) implements Message {}
+    record Ping(long sentMillis, long session, Heaviest heaviest) implements Message {}
 
     /**
      * Grants a lease on the partitions that were probed in this session.
      *
      * @param fill the share of the sender's tightest budget that is in use
      */
-    record Pong(long askerRunId, long sentMillis, long session, float fill) implements Message {}
+    record Pong(long askerRunId, long sentMillis, long session, float fill, Heaviest heaviest) implements Message {}
 
     /** Saves the leader from waiting until its next ping to learn that the session is over. */
     record SessionEnded() implements Message {}

@@ -3,6 +3,8 @@ package io.tidewater.log.protocol;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Partition {
     static final long UNKNOWN_HOLDER = 0;
+
+    /** A lease that was granted to an earlier leader. */
+    private record Grant(long holderRunId, long untilMillis) {}
 
     final Table table;
     final Replica replica;
@@ -31,14 +36,13 @@ final class Partition {
 
     private int fence;
     private @Nullable Upstream leader;
-    private long leaseUntilMillis;
-    private long leaseHolder = UNKNOWN_HOLDER;
+    private final List<Grant> grants = new ArrayList<>(1);
 
-    Partition(Table table, Replica replica, int fence, long leaseUntilMillis) {
+    Partition(Table table, Replica replica, int fence, long inheritedLeaseUntilMillis) {
         this.table = table;
         this.replica = replica;
         this.fence = fence;
-        this.leaseUntilMillis = leaseUntilMillis;
+        grants.add(new Grant(UNKNOWN_HOLDER, inheritedLeaseUntilMillis));
     }
 
     PartitionId id() {
@@ -73,19 +77,21 @@ final class Partition {
         stopLeading();
         // A leader that moves on to its own next epoch has stopped the old one itself.
         if (leader != null && leader.runId() != byRunId) {
-            boolean another = leaseUntilMillis > nowMillis && leaseHolder != leader.runId();
-            leaseHolder = another ? UNKNOWN_HOLDER : leader.runId();
-            leaseUntilMillis = Math.max(leaseUntilMillis, leader.grantedUntilMillis());
+            grants.add(new Grant(leader.runId(), leader.grantedUntilMillis()));
             leader.endSession();
         }
         leader = null;
+        grants.removeIf(grant -> grant.untilMillis() <= nowMillis);
         if (!replica.isWhole()) {
             replica.discard();
         }
     }
 
     Item.Fenced answerFence(long nowMillis) {
-        return new Item.Fenced(replica.summary(), counts, Math.max(0, leaseUntilMillis - nowMillis), leaseHolder);
+        List<Item.Lease> leases = grants.stream()
+                .map(grant -> new Item.Lease(grant.holderRunId(), grant.untilMillis() - nowMillis))
+                .toList();
+        return new Item.Fenced(replica.summary(), counts, leases);
     }
 
     /** Tells this node's leadership to wind up. False while it is finishing writes, which a fence would leave uncertain. */

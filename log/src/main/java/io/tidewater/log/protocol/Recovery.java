@@ -198,11 +198,11 @@ final class Recovery {
 
     private void choose(List<Answer> voters, long now) {
         for (Answer voter : voters) {
-            // A leader that has answered the fence has stopped, so its lease need not run out.
-            long holder = voter.fenced().leaseHolder();
-            if (answers.values().stream().noneMatch(answer -> answer.runId() == holder)) {
-                notBeforeMillis = Math.max(
-                        notBeforeMillis, voter.heardMillis() + voter.fenced().leaseMillis());
+            for (Item.Lease lease : voter.fenced().leases()) {
+                // A leader that has answered the fence has stopped, so its lease need not run out.
+                if (answers.values().stream().noneMatch(answer -> answer.runId() == lease.holderRunId())) {
+                    notBeforeMillis = Math.max(notBeforeMillis, voter.heardMillis() + lease.leftMillis());
+                }
             }
         }
         Answer highest = answers.values().stream()

@@ -162,8 +162,9 @@ final class Sequencer {
 
     private @Nullable Problem fence(Leadership leadership, Writer writer, String name, int generation) {
         Replica replica = leadership.partition.replica;
-        if (!leadership.hasQuorum(local.now())) {
-            return admission.noQuorum();
+        Problem refusal = admission.admitFence(leadership);
+        if (refusal != null) {
+            return refusal;
         }
         Origin origin = new Origin(name, writer.producer.nextSequence(), generation, 0);
         if (!leadership.append(LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {

@@ -62,7 +62,11 @@ final class Upstream {
             newSession();
         }
         grantedUntilMillis = local.now() + Timing.LEASE_GRANTED_MILLIS;
-        local.send(nodeId, new Message.Pong(runId, ping.sentMillis(), session, fill));
+        local.shares().heardInPing(nodeId, ping.heaviest(), local.now());
+        local.send(
+                nodeId,
+                new Message.Pong(
+                        runId, ping.sentMillis(), session, fill, local.shares().held()));
     }
 
     void onPush(Message.Push push) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class Replay {
     private @Nullable RecordIndex moved;
     private @Nullable Ledger ledger;
     private LogMark durable = LogMark.START;
+    private LogMark notedDurable = LogMark.START;
     private long snapshotLocation;
     private long snapshotBytes;
 
@@ -32,17 +34,21 @@ public final class Replay {
 
     public static List<Replica> run(Wal wal, Backlog backlog) {
         Map<PartitionId, Replay> partitions = new LinkedHashMap<>();
+        Function<PartitionId, Replay> replayOf = id -> partitions.computeIfAbsent(id, _ -> new Replay(id, wal));
         wal.replay((type, location, payload) -> {
-            if (type == EntryType.SNAPSHOT) {
-                Snapshot snapshot = Snapshot.decode(payload);
-                partitions
-                        .computeIfAbsent(snapshot.partition(), id -> new Replay(id, wal))
-                        .onSnapshot(snapshot, location, payload);
-            } else {
-                LogRecord record = new LogRecord(payload);
-                partitions
-                        .computeIfAbsent(record.partition(), id -> new Replay(id, wal))
-                        .onRecord(type, record, location);
+            switch (type) {
+                case RECORD, MOVED_RECORD -> {
+                    LogRecord record = new LogRecord(payload);
+                    replayOf.apply(record.partition()).onRecord(type, record, location);
+                }
+                case SNAPSHOT -> {
+                    Snapshot snapshot = Snapshot.decode(payload);
+                    replayOf.apply(snapshot.partition()).onSnapshot(snapshot, location, payload);
+                }
+                case DURABLE_NOTE -> {
+                    DurableNote note = DurableNote.decode(payload);
+                    replayOf.apply(note.partition()).notedDurable = note.mark();
+                }
             }
         });
         List<Replica> replicas = new ArrayList<>();
@@ -83,6 +89,7 @@ public final class Replay {
             Replica replica = new Replica(id, wal, backlog);
             replica.reset(index, durable.recordNumber(), ledger);
             replica.noteSnapshot(snapshotLocation, durable.recordNumber(), snapshotBytes);
+            replica.raiseDurable(notedDurable);
             replicas.add(replica);
         }
     }

@@ -237,12 +237,18 @@ public final class Replica {
 
     /** Hears that the catalog holds a log through this mark. It is ignored unless that proves something about this log. */
     public void learnDurable(LogMark mark) {
+        if (raiseDurable(mark) && wal.makeRoom(DurableNote.BYTES)) {
+            wal.append(EntryType.DURABLE_NOTE, new DurableNote(id, index.mark(durable)).encode(), Wal.NO_BYTES);
+        }
+    }
+
+    boolean raiseDurable(LogMark mark) {
         LogMark last = last();
         boolean behindInSameEpoch = last.recordNumber() < mark.recordNumber()
                 && Position.epoch(last.position()) == Position.epoch(mark.position());
         long through = behindInSameEpoch ? last.recordNumber() : mark.recordNumber();
         if (through <= durable || !(behindInSameEpoch || contains(mark))) {
-            return;
+            return false;
         }
         commit(through);
         long bytes = index.sizeBytes(durable, through);
@@ -252,6 +258,7 @@ public final class Replica {
             durable = through;
         }
         publish();
+        return true;
     }
 
     boolean isLed() {

@@ -1,5 +1,6 @@
 package io.tidewater.log.replica;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -34,7 +35,7 @@ public record Snapshot(long tableId, LogMark durable, PartitionState state, int 
     }
 
     public static Snapshot decode(MemorySegment bytes) {
-        ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(java.lang.foreign.ValueLayout.JAVA_BYTE));
+        ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(JAVA_BYTE));
         long tableId = in.readLongLE();
         int partition = in.readIntLE();
         int movedRecords = in.readIntLE();

@@ -7,5 +7,7 @@ public enum EntryType {
     /** A copy of a record from an old segment. It takes effect with the snapshot that follows its group. */
     MOVED_RECORD,
     /** A partition's state, which stands in for the records that have been trimmed. */
-    SNAPSHOT
+    SNAPSHOT,
+    /** How far a partition is durable. Losing one does no harm. */
+    DURABLE_NOTE
 }

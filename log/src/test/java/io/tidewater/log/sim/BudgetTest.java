@@ -1,0 +1,144 @@
+package io.tidewater.log.sim;
+
+import static io.tidewater.log.sim.World.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.log.sim.Requests.Reply;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Admission, disk use and idle cost, in simulated time. */
+class BudgetTest {
+    @Test
+    void aFloodCannotStarveAQuietProducerOnAnotherLeader() {
+        Scene scene = new Scene(2);
+        scene.lake.maxSealBytes = 200_000;
+        List<Reply<WriteAck>> flood = scene.pour(0, 2_000, 10);
+        List<Reply<WriteAck>> quiet = scene.pour(1, 100, 200);
+        scene.scheduler.runFor(20_000);
+
+        assertThat(flood.stream()
+                        .filter(reply -> reply.is(ErrorCode.OVERLOADED))
+                        .count())
+                .isBetween(flood.size() / 2L, flood.size() - 100L);
+        assertThat(quiet).hasSizeGreaterThan(90).allMatch(reply -> reply.problem() == null);
+    }
+
+    @Test
+    void headroomForetellsTheFirstRefusalAndHintsGrowWithTheOutage() {
+        Scene scene = new Scene(1);
+        List<Reply<WriteAck>> replies = scene.pour(0, 100, 20);
+        scene.scheduler.runFor(10_000);
+        scene.lake.down = true;
+        scene.scheduler.runFor(1_000);
+        double headroomSeconds = scene.node(0).log().load().headroomSeconds();
+
+        long millis = scene.until(() -> replies.getLast().is(ErrorCode.OVERLOADED));
+        assertThat(headroomSeconds).isCloseTo(millis / 1000.0, withinPercentage(10));
+        assertThat(replies.getLast().problem().retryAfterMillis()).isGreaterThan(1_000);
+
+        scene.lake.down = false;
+        assertThat(scene.until(() -> replies.getLast().problem() == null)).isLessThan(2_000);
+    }
+
+    @Test
+    void aFullBacklogSurvivesARestartOfAllNodesWithoutTheStore() {
+        Scene scene = new Scene(1);
+        for (int batch = 0; batch < 50; batch++) {
+            scene.write(0, 1_000, Level.REPLICATED);
+        }
+        scene.until(() -> scene.node(2).log().load().backlogBytes() == 0);
+        scene.lake.down = true;
+        Reply<WriteAck> reply;
+        do {
+            reply = scene.write(0, 1_000, Level.REPLICATED);
+        } while (reply.problem() == null);
+        scene.scheduler.runFor(100);
+        long backlogBytes = scene.node(0).log().load().backlogBytes();
+        scene.world.nodes.forEach(SimNode::kill);
+        scene.world.nodes.forEach(node -> node.disk.losePower());
+        scene.world.nodes.forEach(SimNode::start);
+        scene.settle();
+
+        assertThat(scene.node(0).log().load().backlogBytes()).isCloseTo(backlogBytes, withinPercentage(0.1));
+    }
+
+    @Test
+    void aFullDiskGivesRefusalsAndClearsByItself() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        scene.world.nodes.forEach(node -> node.disk.full = true);
+        List<Reply<WriteAck>> replies = scene.pour(0, 100, 10);
+        scene.until(() -> !replies.isEmpty() && replies.getLast().is(ErrorCode.OVERLOADED));
+        assertThat(replies.getLast().problem().message()).containsAnyOf("disk is full", "have no room");
+
+        scene.controller.elect(0, "n1");
+        scene.settle();
+        scene.lake.down = false;
+        scene.until(() -> replies.getLast().problem() == null);
+    }
+
+    @Test
+    void aSlowOrFullFollowerDelaysNoAcknowledgment() {
+        Scene scene = new Scene(1);
+        scene.node(1).disk.maxSyncMillis = 2_000;
+        scene.node(1).disk.full = true;
+        for (int batch = 0; batch < 2_000; batch++) {
+            long start = scene.scheduler.now();
+            assertThat(scene.write(0, 100, Level.REPLICATED).problem()).isNull();
+            assertThat(scene.scheduler.now() - start).isLessThan(20);
+        }
+
+        scene.node(1).disk.maxSyncMillis = 2;
+        scene.node(1).disk.full = false;
+        scene.scheduler.runFor(3_000);
+        scene.node(0).kill();
+        scene.until(() -> scene.isServed(0));
+    }
+
+    @Test
+    void aPartitionThatIsNotSealedDoesNotPinTheLog() {
+        Scene scene = new Scene(2);
+        scene.lake.seals = partition -> partition == 0;
+        long straggling = scene.write(1, 100, Level.REPLICATED).value().position();
+        scene.pour(0, 200, 10);
+        scene.scheduler.runFor(60_000);
+
+        assertThat(scene.world.nodes).allMatch(node -> node.disk.sizeBytes() < Scene.BUDGET_BYTES);
+        scene.world.nodes.forEach(SimNode::kill);
+        scene.world.nodes.forEach(SimNode::start);
+        scene.lake.seals = _ -> true;
+        scene.until(() -> scene.lake.durable(TABLE).get(1).to().position() > straggling);
+    }
+
+    @Test
+    void aDroppedTableFreesItsBacklog() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        for (int batch = 0; batch < 80; batch++) {
+            scene.write(0, 1_000, Level.REPLICATED);
+        }
+        scene.controller.dropTable();
+        scene.scheduler.runFor(1_000);
+
+        assertThat(scene.world.nodes).allMatch(node -> node.log().load().backlogBytes() == 0);
+        assertThat(scene.world.nodes).allMatch(node -> node.log().load().diskBytes() < 128 << 10);
+    }
+
+    @Test
+    void idlePartitionsSendNothing() {
+        assertThat(idleBytes(150)).isCloseTo(idleBytes(3), withinPercentage(5));
+    }
+
+    private static long idleBytes(int partitions) {
+        Scene scene = new Scene(partitions);
+        scene.scheduler.runFor(2_000);
+        long before = scene.world.network.sentBytes();
+        scene.scheduler.runFor(5_000);
+        return scene.world.network.sentBytes() - before;
+    }
+}

@@ -1,0 +1,226 @@
+package io.tidewater.log.sim;
+
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Draws faults, from a mix that differs with each seed. Any number of nodes may crash or lose power, but only one disk is
+ * lost at a time, since that is what "replicated" promises to survive.
+ */
+final class Faults {
+    private final World world;
+    private final Scheduler scheduler;
+    private final ModelController controller;
+    private final ModelLake lake;
+    private final List<Runnable> mix = new ArrayList<>();
+    private SimNode damaged;
+    private boolean active = true;
+
+    /** With {@code plannedOnly}, nothing fails, and leaders and replicas just move. */
+    Faults(World world, ModelController controller, ModelLake lake, boolean plannedOnly) {
+        this.world = world;
+        this.scheduler = world.scheduler;
+        this.controller = controller;
+        this.lake = lake;
+        mix.addAll(List.of(this::moveLeader, this::moveReplica));
+        List<Runnable> failures = List.of(
+                this::crash,
+                this::crashLeader,
+                this::losePowerEverywhere,
+                this::loseDisk,
+                this::loseDisk,
+                this::backUp,
+                this::pause,
+                this::cutOneWay,
+                this::isolateLeader,
+                this::starveFollower,
+                this::garbleNetwork,
+                this::delayNews,
+                this::loseController,
+                this::loseStore,
+                this::slowDisk,
+                this::fillDisk,
+                this::failSync);
+        for (Runnable failure : plannedOnly ? List.<Runnable>of() : failures) {
+            for (int weight = scheduler.between(-1, 2); weight > 0; weight--) {
+                mix.add(failure);
+            }
+        }
+        scheduler.every(1, scheduler.oneOf(List.of(200, 700, 2_000)), () -> {
+            if (active) {
+                scheduler.oneOf(mix).run();
+            }
+        });
+    }
+
+    /** Faults under way end by themselves within a few seconds. */
+    void stop() {
+        active = false;
+    }
+
+    private void moveLeader() {
+        int partition = anyPartition();
+        if (controller.hasQuorum) {
+            controller.elect(
+                    partition, scheduler.oneOf(controller.assignment(partition).replicas()));
+        }
+    }
+
+    private void moveReplica() {
+        int partition = anyPartition();
+        Assignment old = controller.assignment(partition);
+        List<String> replicas = new ArrayList<>(old.activeReplicas().isEmpty() ? old.replicas() : old.activeReplicas());
+        String added = anyNode().id();
+        if (controller.hasQuorum && !replicas.contains(added)) {
+            replicas.set(scheduler.between(0, replicas.size() - 1), added);
+            controller.reassign(partition, scheduler.oneOf(replicas), replicas);
+        }
+    }
+
+    private void crash() {
+        restart(anyNode(), scheduler.chance(0.5));
+    }
+
+    private void crashLeader() {
+        restart(world.leader(anyPartition()), true);
+    }
+
+    private void losePowerEverywhere() {
+        world.nodes.forEach(node -> restart(node, true));
+    }
+
+    private void restart(SimNode node, boolean losesPower) {
+        node.kill();
+        if (losesPower) {
+            node.disk.losePower();
+        }
+        later(node::start);
+    }
+
+    private void loseDisk() {
+        if (damaged != null && !damaged.isCaughtUp()) {
+            return;
+        }
+        SimNode node = scheduler.chance(0.5) ? anyNode() : world.leader(anyPartition());
+        damaged = node;
+        restart(node, true);
+        int how = scheduler.between(0, 3);
+        scheduler.trace("lose disk", node.id(), how);
+        switch (how) {
+            case 0 -> node.disk.restoreBackup();
+            case 1 -> node.disk.corrupt();
+            default -> node.disk.wipe();
+        }
+        if (how == 3 && controller.hasQuorum) {
+            controller.declareGone(node.id());
+        }
+    }
+
+    private void backUp() {
+        world.nodes.forEach(node -> node.disk.takeBackup());
+    }
+
+    private void pause() {
+        anyNode().pause(duration());
+    }
+
+    private void cutOneWay() {
+        world.network.cut(anyNode(), anyNode());
+        later(world.network::heal);
+    }
+
+    /** It goes on believing that it leads, while another is named at once. One follower may still hear it. */
+    private void isolateLeader() {
+        int partition = anyPartition();
+        SimNode leader = world.leader(partition);
+        SimNode successor =
+                world.node(scheduler.oneOf(controller.assignment(partition).replicas()));
+        if (scheduler.chance(0.5)) {
+            world.isolate(leader);
+        }
+        world.network.cut(leader, successor);
+        controller.unreachable.add(leader.id());
+        if (controller.hasQuorum) {
+            controller.declareDown(leader.id());
+            controller.elect(partition, successor.id());
+        }
+        later(() -> {
+            world.network.heal();
+            controller.unreachable.remove(leader.id());
+        });
+    }
+
+    /** Leaves recent rows on just two nodes, then takes the disk or the power of one. */
+    private void starveFollower() {
+        int partition = anyPartition();
+        world.network.cut(
+                world.leader(partition),
+                world.node(scheduler.oneOf(controller.assignment(partition).replicas())));
+        scheduler.after(scheduler.between(50, 900), () -> {
+            if (active) {
+                scheduler
+                        .oneOf(List.<Runnable>of(this::loseDisk, this::losePowerEverywhere, this::moveLeader))
+                        .run();
+            }
+            later(world.network::heal);
+        });
+    }
+
+    private void garbleNetwork() {
+        world.network.faultRate = scheduler.oneOf(List.of(0.005, 0.03, 0.15));
+        later(() -> world.network.faultRate = 0);
+    }
+
+    private void delayNews() {
+        controller.maxNewsMillis = scheduler.between(50, 1_000);
+        later(() -> controller.maxNewsMillis = 5);
+    }
+
+    private void loseController() {
+        controller.hasQuorum = false;
+        later(() -> controller.hasQuorum = true);
+    }
+
+    private void loseStore() {
+        lake.down = true;
+        later(() -> lake.down = false);
+    }
+
+    private void slowDisk() {
+        SimDisk disk = anyNode().disk;
+        disk.maxSyncMillis = scheduler.oneOf(List.of(30, 300, 1_500));
+        later(() -> disk.maxSyncMillis = 2);
+    }
+
+    private void fillDisk() {
+        SimDisk disk = anyNode().disk;
+        disk.full = true;
+        later(() -> disk.full = false);
+    }
+
+    private void failSync() {
+        SimNode node = anyNode();
+        node.disk.failNextSync = true;
+        later(() -> {
+            node.disk.failNextSync = false;
+            node.start();
+        });
+    }
+
+    private void later(Runnable undo) {
+        scheduler.after(duration(), undo);
+    }
+
+    private int duration() {
+        return scheduler.between(1, scheduler.oneOf(List.of(50, 800, 3_000)));
+    }
+
+    private int anyPartition() {
+        return scheduler.between(0, world.partitions - 1);
+    }
+
+    private SimNode anyNode() {
+        return scheduler.oneOf(world.nodes);
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidewater.log.sim;
+
+import io.tidewater.log.wal.Disk;
+import io.tidewater.log.wal.SegmentFile;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A disk with a page cache, which a loss of power tears at any sector. */
+public final class SimDisk implements Disk {
+    /** What a failed fsync throws. */
+    static final class Failure extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private static final int SECTOR_BYTES = 128;
+
+    public boolean full;
+    public boolean failNextSync;
+    public int maxSyncMillis = 2;
+
+    private final Scheduler scheduler;
+    private List<SimFile> files = new ArrayList<>();
+    private List<byte[]> backup = List.of();
+    private Consumer<Runnable> process = _ -> {};
+    private long choresDoneMillis;
+
+    SimDisk(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Background work runs as a step of this process, and is lost with it. */
+    void attach(Consumer<Runnable> steps) {
+        process = steps;
+    }
+
+    public long sizeBytes() {
+        return files.stream().mapToLong(file -> file.cached.length).sum();
+    }
+
+    public void losePower() {
+        double survival = scheduler.oneOf(List.of(0.0, 0.0, 0.5, 0.95));
+        files.removeIf(file -> !file.named && scheduler.chance(0.5));
+        for (SimFile file : files) {
+            for (int at = 0; at < file.cached.length; at += SECTOR_BYTES) {
+                if (survival > 0 && scheduler.chance(survival)) {
+                    System.arraycopy(file.cached, at, file.stored, at, Math.min(SECTOR_BYTES, file.cached.length - at));
+                }
+            }
+        }
+        replaceWith(images());
+    }
+
+    public void takeBackup() {
+        backup = images();
+    }
+
+    public void restoreBackup() {
+        replaceWith(backup);
+    }
+
+    public void wipe() {
+        replaceWith(List.of());
+    }
+
+    /** Flips a few bits, and may lose a whole file. */
+    public void corrupt() {
+        List<byte[]> images = new ArrayList<>(images());
+        for (int flips = scheduler.between(1, 3); flips > 0 && !images.isEmpty(); flips--) {
+            byte[] image = scheduler.oneOf(images);
+            image[scheduler.between(0, scheduler.chance(0.2) ? 31 : image.length - 1)] ^= 4;
+            if (scheduler.chance(0.1)) {
+                images.remove(image);
+            }
+        }
+        replaceWith(images);
+    }
+
+    @Override
+    public List<SegmentFile> existing() {
+        return List.copyOf(files);
+    }
+
+    @Override
+    public SegmentFile allocate(int sizeBytes) {
+        if (full) {
+            return null;
+        }
+        files.add(new SimFile(new byte[sizeBytes], false));
+        return files.getLast();
+    }
+
+    @Override
+    public void sync(Runnable work, Runnable done) {
+        Consumer<Runnable> owner = process;
+        scheduler.after(
+                scheduler.between(0, maxSyncMillis),
+                () -> owner.accept(() -> {
+                    if (failNextSync) {
+                        failNextSync = false;
+                        throw new Failure();
+                    }
+                    work.run();
+                    scheduler.after(scheduler.between(0, 1), () -> owner.accept(done));
+                }));
+    }
+
+    @Override
+    public void chore(Runnable work, Runnable done) {
+        Consumer<Runnable> owner = process;
+        choresDoneMillis = Math.max(choresDoneMillis, scheduler.now() + scheduler.between(0, maxSyncMillis));
+        scheduler.after(
+                choresDoneMillis - scheduler.now(),
+                () -> owner.accept(() -> {
+                    work.run();
+                    done.run();
+                }));
+    }
+
+    private List<byte[]> images() {
+        return files.stream().map(file -> file.stored.clone()).toList();
+    }
+
+    private void replaceWith(List<byte[]> images) {
+        files = new ArrayList<>();
+        images.forEach(image -> files.add(new SimFile(image.clone(), true)));
+    }
+
+    private final class SimFile implements SegmentFile {
+        final byte[] stored;
+        final byte[] cached;
+        final MemorySegment view;
+        boolean named;
+        int dirtyFrom = Integer.MAX_VALUE;
+        int dirtyTo;
+
+        SimFile(byte[] stored, boolean named) {
+            this.stored = stored;
+            this.cached = stored.clone();
+            this.view = MemorySegment.ofArray(cached);
+            this.named = named;
+        }
+
+        @Override
+        public MemorySegment bytes() {
+            return view;
+        }
+
+        @Override
+        public void write(int offset, ByteBuffer source) {
+            dirtyFrom = Math.min(dirtyFrom, offset);
+            dirtyTo = Math.max(dirtyTo, offset + source.remaining());
+            source.get(cached, offset, source.remaining());
+        }
+
+        @Override
+        public void force() {
+            if (dirtyFrom < dirtyTo) {
+                System.arraycopy(cached, dirtyFrom, stored, dirtyFrom, dirtyTo - dirtyFrom);
+            }
+            dirtyFrom = Integer.MAX_VALUE;
+            dirtyTo = 0;
+            named = true;
+        }
+
+        @Override
+        public void unload() {}
+
+        @Override
+        public void delete() {
+            Arrays.fill(cached, (byte) -1);
+            files.remove(this);
+        }
+    }
+}

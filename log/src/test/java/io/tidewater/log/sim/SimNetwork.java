@@ -1,0 +1,68 @@
+package io.tidewater.log.sim;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidewater.log.protocol.Envelope;
+import io.tidewater.log.protocol.EnvelopeCodec;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Carries encoded messages. Left alone it keeps their order, as TCP does; with faults it loses, delays and repeats them. */
+public final class SimNetwork {
+    private static final EnvelopeCodec CODEC = new EnvelopeCodec();
+
+    /** The share of messages that are lost, and also of those that come late, and of those that come twice. */
+    public double faultRate;
+
+    private final Scheduler scheduler;
+    private final Set<List<SimNode>> cuts = new HashSet<>();
+    private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
+    private long sentMessages;
+    private long sentBytes;
+
+    SimNetwork(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    public void cut(SimNode from, SimNode to) {
+        cuts.add(List.of(from, to));
+    }
+
+    public void heal() {
+        cuts.clear();
+    }
+
+    public long sentMessages() {
+        return sentMessages;
+    }
+
+    public long sentBytes() {
+        return sentBytes;
+    }
+
+    void send(SimNode from, SimNode to, Envelope envelope) {
+        List<SimNode> line = List.of(from, to);
+        ByteBuf frame = Unpooled.buffer();
+        CODEC.encode(envelope, frame);
+        sentMessages++;
+        sentBytes += frame.readableBytes();
+        if (cuts.contains(line) || scheduler.chance(faultRate)) {
+            return;
+        }
+        Runnable deliver = () -> {
+            scheduler.trace(from.id(), to.id(), envelope.message());
+            to.step(log -> log.onMessage(from.id(), CODEC.decode(frame)));
+        };
+        boolean late = scheduler.chance(faultRate);
+        if (late || scheduler.chance(faultRate)) {
+            scheduler.after(scheduler.between(1, scheduler.oneOf(List.of(10, 200, 3_000))), deliver);
+        }
+        if (!late) {
+            long arrival = lastArrival.merge(line, scheduler.now() + scheduler.between(0, 2), Math::max);
+            scheduler.after(arrival - scheduler.now(), deliver);
+        }
+    }
+}
