@@ -48,7 +48,6 @@ final class Writer {
             if (Timeline.now() > board.endNanos + GRACE_NANOS) {
                 board.unsentRows.add(count);
             } else if (count > 0) {
-                Timeline.sleepUntil(dueNanos);
                 send(source, count, dueNanos);
             }
         }
@@ -66,7 +65,7 @@ final class Writer {
         }
     }
 
-    private CompletableFuture<WriteAck> send(Source source, int count, long dueNanos) {
+    private CompletableFuture<WriteAck> send(Source source, int count, long dueNanos) throws InterruptedException {
         TableLoad load = source.load;
         Rows rows = scratch.computeIfAbsent(
                 load, _ -> new Rows(load.pool(), load.table().newBatch()));
@@ -76,6 +75,9 @@ final class Writer {
         Level level = source.stream.level();
         Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
 
+        // Inventing rows and noting them is the generator's own work, done ahead. Encoding them is a client's, and is
+        // timed.
+        Timeline.sleepUntil(dueNanos);
         long sentNanos = Timeline.now();
         CompletableFuture<WriteAck> written;
         try {

@@ -32,7 +32,6 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
     private final QueryPage.Head head;
     private final Pages pages;
     private Iterator<ColumnBatch> batches;
-    private long cursor;
     /** Null after the last page. */
     private @Nullable CompletableFuture<QueryPage> nextPage;
 
@@ -121,11 +120,9 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
     @Override
     public void close() {
         if (!closed && nextPage != null) {
-            // The page on its way may name a new cursor, and until it arrives the old one is the statement's.
-            long current = cursor;
-            pages.request(new QueryPage.Next(current, true));
+            // A cursor is good for one request, and the request for the page ahead has used it.
             nextPage.thenAccept(page -> {
-                if (page.cursor() != 0 && page.cursor() != current) {
+                if (page.cursor() != 0) {
                     pages.request(new QueryPage.Next(page.cursor(), true));
                 }
             });
@@ -135,7 +132,6 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
 
     private void turnTo(QueryPage page) {
         batches = page.batches().iterator();
-        cursor = page.cursor();
-        nextPage = cursor == 0 ? null : pages.request(new QueryPage.Next(cursor, false));
+        nextPage = page.cursor() == 0 ? null : pages.request(new QueryPage.Next(page.cursor(), false));
     }
 }

@@ -47,7 +47,9 @@ public final class Pool {
         for (ColumnSpec column : table.columns()) {
             columns.add(draw(column, weight(columns.size()), random));
         }
-        Arrays.parallelPrefix(fingerprintsBefore, Long::sum);
+        for (int row = 0; row < size; row++) {
+            fingerprintsBefore[row + 1] += fingerprintsBefore[row];
+        }
     }
 
     /** The SQL that gives one row's share of {@link #fingerprint}. */

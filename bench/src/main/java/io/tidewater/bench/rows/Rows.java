@@ -3,6 +3,7 @@ package io.tidewater.bench.rows;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 
 /** The rows of one batch, as the checker sees them. One thread fills it again and again. */
@@ -58,11 +59,10 @@ public final class Rows {
     }
 
     public ColumnBatch toBatch() {
-        for (int row = 0; row < count; row++) {
-            builder.column(0).addLong(keys[row]);
-            builder.column(1).addLong(timesMicros[row]);
-            builder.column(2).addInt(groups[row]);
-        }
+        // The batch layout is little-endian, as is every processor that Tidewater runs on.
+        builder.column(0).addValues(MemorySegment.ofArray(keys), 0, count);
+        builder.column(1).addValues(MemorySegment.ofArray(timesMicros), 0, count);
+        builder.column(2).addValues(MemorySegment.ofArray(groups), 0, count);
         List<ColumnVector> values = pool.columns();
         for (int index = 0; index < values.size(); index++) {
             builder.column(3 + index).addRows(values.get(index), poolOffset, poolOffset + count);
