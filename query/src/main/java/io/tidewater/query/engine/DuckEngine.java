@@ -212,6 +212,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
                 Map.entry("allow_community_extensions", "false"),
                 // Cached files are sparse and fill in later, so DuckDB must not remember what it read from them.
                 Map.entry("enable_external_file_cache", "false"),
+                // It scans a window's input twice, which a stream cannot give.
+                Map.entry("disabled_optimizers", "window_self_join"),
                 // Otherwise one query that trips an assertion would fail all later ones.
                 Map.entry("disable_database_invalidation", "true"));
     }

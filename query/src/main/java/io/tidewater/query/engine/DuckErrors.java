@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives DuckDB's messages their error codes, and carries Java's failures through DuckDB with theirs. */
-final class DuckErrors {
+public final class DuckErrors {
     private static final Logger LOG = LoggerFactory.getLogger(DuckErrors.class);
     private static final long RETRY_MILLIS = 500;
 
@@ -48,7 +48,8 @@ final class DuckErrors {
         return failure(ErrorCode.INVALID_SQL, message.startsWith("INTERNAL") ? firstLine : message);
     }
 
-    static TidewaterException failure(ErrorCode code, String message) {
+    /** A failure with the retry hint that its code needs. */
+    public static TidewaterException failure(ErrorCode code, String message) {
         Problem problem = Problem.of(code, message);
         boolean hinted = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
         return (hinted ? problem.withRetryAfterMillis(RETRY_MILLIS) : problem).toException();

@@ -12,6 +12,7 @@ public final class FileRead {
     /** Pages are decoded this many at a time, which keeps the arrays small. */
     private static final int MAX_RUN_PAGES = 8;
 
+    private final FileSource file;
     private final List<PageRun> runs;
     private final RowFilter filter;
     private final RowFilter.@Nullable Positions only;
@@ -23,6 +24,7 @@ public final class FileRead {
      */
     public FileRead(FileSource file, Footer footer, RowFilter filter, RowFilter.@Nullable Positions only)
             throws IOException {
+        this.file = file;
         this.filter = filter;
         this.only = only;
         List<Footer.Group> groups = footer.groups.stream()
@@ -52,15 +54,18 @@ public final class FileRead {
         return runs.stream().mapToLong(PageRun::rowCount).sum();
     }
 
-    /** Gives the pages to the filter. */
-    public void run() throws IOException {
+    /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
+    public void run(Runnable check) throws IOException {
         try (PageDecoder decoder = filter.decoder) {
             for (PageRun whole : runs) {
                 for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
+                    check.run();
                     PageRun run = whole.withPages(from, Math.min(whole.to(), from + MAX_RUN_PAGES));
                     filter.add(run.rowCount(), (fieldId, into) -> decoder.read(run, fieldId, into), only);
                 }
             }
+        } finally {
+            file.release();
         }
     }
 

@@ -116,11 +116,7 @@ public final class RowFilter {
         for (int row = 0; row < rowCount; row++) {
             selected[row] = row;
         }
-        int count = rowCount;
-        for (int index = 0; count > 0 && index < conditions.size(); index++) {
-            Condition condition = conditions.get(index);
-            count = condition.narrow(load(rows, condition.column(), values), selected, count);
-        }
+        int count = narrow(rows, selected, rowCount);
         if (count > 0 && time != null) {
             load(rows, time, values);
             count = keep(count, row -> values.nulls[row] || values.words[row] >= floor);
@@ -136,6 +132,23 @@ public final class RowFilter {
         if (count > 0 && output.sizeBytes() >= BATCH_BYTES) {
             flush();
         }
+    }
+
+    /**
+     * Keeps those of {@code rows[0..count)} that meet the filters, and returns how many they are. Every column is taken from
+     * the batch by its field ID, those of a position too.
+     */
+    public int narrow(ColumnBatch batch, int[] rows, int count) {
+        return narrow((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), rows, count);
+    }
+
+    private <E extends Exception> int narrow(Rows<E> source, int[] rows, int count) throws E {
+        int left = count;
+        for (int index = 0; left > 0 && index < conditions.size(); index++) {
+            Condition condition = conditions.get(index);
+            left = condition.narrow(load(source, condition.column(), values), rows, left);
+        }
+        return left;
     }
 
     /** A set of positions. */

@@ -7,7 +7,7 @@ final class RowSorter {
     /** Bytes are sorted this many at a time, with their count in the eighth. */
     private static final int DIGIT_BYTES = 7;
     /** Longer keys than this, with so long a prefix in common, stay in their order. */
-    private static final int MAX_SORTED_BYTES = 112;
+    private static final int MAX_SORTED_BYTES = 1024;
 
     /** A key's leading bits above its row number. */
     private long[] packed = new long[0];

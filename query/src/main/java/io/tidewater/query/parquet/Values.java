@@ -128,12 +128,16 @@ final class Values {
                 words[row] = position++;
             }
         } else {
-            int index = rows.batch().indexOf(fieldId);
-            if (index < 0) {
-                addNulls(rows.rowCount());
-            } else {
-                add(rows.batch().column(index), rows.fromRow(), rows.rowCount());
-            }
+            add(fieldId, rows.batch(), rows.fromRow(), rows.rowCount());
+        }
+    }
+
+    void add(int fieldId, ColumnBatch batch, int from, int count) {
+        int index = batch.indexOf(fieldId);
+        if (index < 0) {
+            addNulls(count);
+        } else {
+            add(batch.column(index), from, count);
         }
     }
 

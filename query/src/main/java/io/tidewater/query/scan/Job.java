@@ -1,0 +1,86 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Parameters;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all tasks of a scan have in common. It stands alone, so a worker need not know the table's latest definition.
+ *
+ * @param filtered the columns that the filters name
+ * @param key the table's key, if a filter names values of it
+ * @param sql null to send the rows themselves
+ */
+record Job(
+        long tableId,
+        List<Column> columns,
+        List<Column> filtered,
+        List<ColumnFilter> filters,
+        @Nullable Column key,
+        Input.@Nullable Floor floor,
+        @Nullable Sql sql) {
+    /** A fragment as it travels. */
+    record Sql(String text, String inputName, ColumnBatch parameters, Map<String, Input.Batches> broadcast) {
+        static Sql of(ScanRequest.Fragment fragment) {
+            Map<String, Input.Batches> broadcast = new HashMap<>();
+            fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
+            return new Sql(
+                    fragment.statement().sql(),
+                    fragment.inputName(),
+                    Parameters.toRow(fragment.statement().parameters()),
+                    broadcast);
+        }
+
+        Statement over(Input rows) {
+            Map<String, Input> inputs = new HashMap<>(broadcast);
+            inputs.put(inputName, rows);
+            return new Statement(text, Parameters.fromRow(parameters), inputs);
+        }
+    }
+
+    static Job of(TableDefinition table, ScanRequest request) {
+        // Field IDs never change, so an earlier version serves if this node has not yet heard of the cut's.
+        Schema schema = table.schema(
+                Math.min(request.cut().schemaVersion(), table.schemas().size()));
+        List<Column> filtered = Stream.of(
+                        List.of(Column.PARTITION, Column.POSITION), request.columns(), schema.columns())
+                .flatMap(List::stream)
+                .filter(column -> request.filters().stream().anyMatch(filter -> filter.fieldId() == column.fieldId()))
+                .toList();
+        boolean isLookup =
+                new RowFilter(filtered, request.filters(), List.of(), _ -> {}).namesValuesOf(table.keyFieldId());
+        return new Job(
+                table.id(),
+                request.columns(),
+                filtered,
+                request.filters(),
+                isLookup ? table.keyColumn().orElse(null) : null,
+                Input.Floor.of(table.timeColumn().orElse(null), request.cut().retentionFloorMicros()),
+                request.fragment() == null ? null : Sql.of(request.fragment()));
+    }
+
+    /** Whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself. */
+    boolean picksRows() {
+        return key != null || sql == null;
+    }
+
+    RowFilter filter(Consumer<ColumnBatch> batches) {
+        RowFilter filter = new RowFilter(filtered, filters, columns, batches);
+        if (floor != null) {
+            filter.dropBefore(floor.time(), floor.micros());
+        }
+        return filter;
+    }
+}

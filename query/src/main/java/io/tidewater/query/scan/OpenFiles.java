@@ -1,0 +1,113 @@
+package io.tidewater.query.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.query.engine.DuckErrors;
+import io.tidewater.query.parquet.FileSource;
+import io.tidewater.query.parquet.Footer;
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
+import io.tidewater.spi.objects.FileCache;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A task's files, leased from the cache until this is closed. */
+final class OpenFiles implements AutoCloseable {
+    /** What a node's tasks share. */
+    record Shared(FileCache cache, Cache<String, Footer> footers) {
+        static Shared of(FileCache cache, long footerBytes) {
+            return new Shared(
+                    cache,
+                    Caffeine.newBuilder()
+                            .executor(Runnable::run)
+                            .expireAfterAccess(Duration.ofMinutes(5))
+                            .maximumWeight(footerBytes)
+                            .<String, Footer>weigher((_, footer) -> footer.weightBytes())
+                            .build());
+        }
+    }
+
+    /** Fetches what is needed of one file. */
+    interface Preparation<T> {
+        T prepare(FileSource file, Footer footer) throws IOException;
+    }
+
+    private final Shared shared;
+    private final List<StoredFile> files;
+    private final List<FileSource> sources;
+
+    OpenFiles(Shared shared, List<StoredFile> files, Deadline deadline) {
+        this.shared = shared;
+        this.files = files;
+        this.sources = files.stream()
+                .map(file -> new FileSource(shared.cache(), file.key(), file.sizeBytes(), deadline))
+                .toList();
+    }
+
+    static TidewaterException unreadable(IOException cause) {
+        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot read a data file: " + cause);
+    }
+
+    /** Cached files are quickest one after another. Once one has had to be fetched, the rest go in parallel. */
+    <T> List<T> prepare(Preparation<T> preparation) {
+        List<T> prepared = new ArrayList<>();
+        boolean fetched = false;
+        while (prepared.size() < files.size() && !fetched) {
+            int index = prepared.size();
+            // A footer that is not known may well be far away too, and waiting for it alone would add a round trip.
+            if (index + 1 < files.size() && !isKnown(index) && !isKnown(index + 1)) {
+                break;
+            }
+            prepared.add(prepare(index, preparation));
+            fetched = sources.get(index).fetchedBytes() > 0;
+        }
+        if (prepared.size() < files.size()) {
+            List<CompletableFuture<T>> rest = new ArrayList<>();
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int next = prepared.size(); next < files.size(); next++) {
+                    int index = next;
+                    rest.add(CompletableFuture.supplyAsync(() -> prepare(index, preparation), threads));
+                }
+            }
+            rest.forEach(future -> prepared.add(future.join()));
+        }
+        return prepared;
+    }
+
+    long fetchedBytes() {
+        return sources.stream().mapToLong(FileSource::fetchedBytes).sum();
+    }
+
+    @Override
+    public void close() {
+        sources.forEach(FileSource::close);
+    }
+
+    private boolean isKnown(int index) {
+        return shared.footers().asMap().containsKey(files.get(index).key());
+    }
+
+    private <T> T prepare(int index, Preparation<T> preparation) {
+        FileSource source = sources.get(index);
+        String key = files.get(index).key();
+        try {
+            Footer footer = shared.footers().getIfPresent(key);
+            if (footer == null) {
+                footer = Footer.read(source);
+                shared.footers().put(key, footer);
+            }
+            return preparation.prepare(source, footer);
+        } catch (IOException e) {
+            throw unreadable(e);
+        } finally {
+            source.release();
+        }
+    }
+}

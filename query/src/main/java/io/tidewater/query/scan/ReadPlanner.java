@@ -1,0 +1,187 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which tier and which node reads what. It does no I/O and reads no clock. */
+final class ReadPlanner {
+    /** A writer keeps its files until it has this much more to read than its share. */
+    private static final long SPARE_BYTES = 512 << 20;
+
+    /** A task's files are all leased from the cache at once. */
+    private static final long MAX_TASK_BYTES = 1L << 30;
+
+    private static final int MAX_TASK_FILES = 256;
+
+    /**
+     * Unread ranges on either side of a catalog version's boundary.
+     *
+     * @param fileFilter what files must be filtered to, or null if they can hold nothing else
+     */
+    record Split(
+            PositionRanges cold,
+            PositionRanges hot,
+            @Nullable PositionRanges fileFilter) {
+        /** By partition, a position up to which nothing is wanted of the files, or null if that tells nothing. */
+        long @Nullable [] skippedThrough(long[] boundary) {
+            if (fileFilter == null) {
+                return null;
+            }
+            long[] positions = boundary.clone();
+            for (int range = cold.size() - 1; range >= 0; range--) {
+                positions[cold.partition(range)] = cold.after(range);
+            }
+            return positions;
+        }
+    }
+
+    private ReadPlanner() {}
+
+    static PositionRanges wanted(Cut cut, @Nullable PositionRanges only) {
+        PositionRanges all = upTo(cut.positions());
+        return only == null ? all : only.intersect(all);
+    }
+
+    static PositionRanges upTo(long[] positions) {
+        return PositionRanges.between(new long[positions.length], positions);
+    }
+
+    static Split split(PositionRanges unread, long[] boundary) {
+        PositionRanges durable = upTo(boundary);
+        PositionRanges hot = unread.minus(durable);
+        PositionRanges cold = unread.minus(hot);
+        return new Split(cold, hot, cold.equals(durable) ? null : cold);
+    }
+
+    /** Fails if files, from which rows below {@code removedBelowMicros} may be gone, cannot give the cut's answer. */
+    static void checkRetention(Cut cut, long removedBelowMicros, @Nullable Column time, List<ColumnFilter> filters) {
+        if (time == null || removedBelowMicros <= cut.retentionFloorMicros()) {
+            return;
+        }
+        long kept = RowFilter.floorOf(time.type(), removedBelowMicros);
+        if (RowFilter.floorOf(time.type(), cut.retentionFloorMicros()) < kept
+                && filters.stream().noneMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
+            throw new TidewaterException(
+                    ErrorCode.CUT_EXPIRED,
+                    "Retention has removed rows of this cut from before %s"
+                            .formatted(Instant.EPOCH.plus(removedBelowMicros, ChronoUnit.MICROS)));
+        }
+    }
+
+    private static boolean startsAt(ColumnFilter filter, long least) {
+        return (filter.lower() instanceof Long lower && lower >= least)
+                || (!filter.anyOf().isEmpty()
+                        && filter.anyOf().stream().allMatch(value -> value instanceof Long time && time >= least));
+    }
+
+    /**
+     * Gives each range to its leader, and on later attempts to each of its other replicas in turn. A range with no running
+     * replica is left out.
+     */
+    static Map<String, PositionRanges> assignHot(
+            PositionRanges hot, List<Assignment> assignments, Map<String, Member> members, int attempt) {
+        Map<String, PositionRanges.Builder> builders = new HashMap<>();
+        for (int range = 0; range < hot.size(); range++) {
+            String node = replicaFor(assignments.get(hot.partition(range)), members, attempt);
+            if (node != null) {
+                builders.computeIfAbsent(node, _ -> new PositionRanges.Builder())
+                        .add(hot.partition(range), hot.after(range), hot.through(range));
+            }
+        }
+        Map<String, PositionRanges> byNode = new TreeMap<>();
+        builders.forEach((node, builder) -> byNode.put(node, builder.build()));
+        return byNode;
+    }
+
+    private static @Nullable String replicaFor(Assignment assignment, Map<String, Member> members, int attempt) {
+        if (attempt == 0 && isRunning(members.get(assignment.leader()))) {
+            return assignment.leader();
+        }
+        List<String> running = Stream.of(
+                        List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
+                .flatMap(List::stream)
+                .distinct()
+                .filter(node -> isRunning(members.get(node)))
+                .toList();
+        return running.isEmpty() ? null : running.get(attempt % running.size());
+    }
+
+    /**
+     * Gives each file to its writer, which has it cached, or else to the query node that rendezvous hashing picks.
+     *
+     * @param spread whether the files are read in full, so that a writer with far more than its share should shed some
+     * @param failed nodes to avoid, unless there are no others
+     */
+    static Map<String, List<DataFile>> assignFiles(
+            List<DataFile> files, Map<String, Member> members, boolean spread, Set<String> failed, String self) {
+        List<String> readers = members.values().stream()
+                .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
+                .map(Member::id)
+                .filter(node -> !failed.contains(node))
+                .toList();
+        long shareBytes = files.stream().mapToLong(DataFile::sizeBytes).sum() / Math.max(1, readers.size());
+        Map<String, Long> loadBytes = new HashMap<>();
+        Map<String, List<DataFile>> byNode = new TreeMap<>();
+        for (DataFile file : files) {
+            Member writer = members.get(file.writer());
+            boolean byWriter = isRunning(writer)
+                    && !failed.contains(file.writer())
+                    && (file.level() == 0
+                            || (writer != null
+                                    && writer.roles().contains(Member.Role.QUERY)
+                                    && (!spread
+                                            || loadBytes.getOrDefault(file.writer(), 0L) < shareBytes + SPARE_BYTES)));
+            String node = byWriter
+                    ? file.writer()
+                    : readers.stream()
+                            .max(Comparator.comparingLong(reader -> weightOf(reader, file.key())))
+                            .orElse(self);
+            loadBytes.merge(node, file.sizeBytes(), Long::sum);
+            byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(file);
+        }
+        return byNode;
+    }
+
+    /** One node's files as tasks. A lookup reads little of each file, so only their number counts. */
+    static List<List<DataFile>> tasksOf(List<DataFile> files, boolean readInFull) {
+        List<List<DataFile>> tasks = new ArrayList<>();
+        long bytes = 0;
+        for (DataFile file : files) {
+            bytes += readInFull ? file.sizeBytes() : 0;
+            if (tasks.isEmpty() || bytes > MAX_TASK_BYTES || tasks.getLast().size() == MAX_TASK_FILES) {
+                tasks.add(new ArrayList<>());
+                bytes = readInFull ? file.sizeBytes() : 0;
+            }
+            tasks.getLast().add(file);
+        }
+        return tasks;
+    }
+
+    static boolean isRunning(@Nullable Member member) {
+        return member != null && (member.state() == Member.State.UP || member.state() == Member.State.LEAVING);
+    }
+
+    private static long weightOf(String node, String key) {
+        return new SplittableRandom((long) node.hashCode() << 32 ^ key.hashCode()).nextLong();
+    }
+}

@@ -1,0 +1,268 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
+import io.tidewater.query.scan.ScanProtocol.Task;
+import io.tidewater.query.scan.ScanProtocol.TaskId;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one scan, in rounds. Each round splits what is still unread at a catalog version's boundary, reads the files to
+ * the end, and reads whatever hot ranges the nodes turn out to hold. A task is run again only if none of its rows have been
+ * passed on.
+ */
+final class Scan {
+    /** Files are planned this many at a time, so a huge table never sits in memory. */
+    private static final int WAVE_FILES = 4096;
+
+    private static final int TASKS_PER_NODE = 2;
+    private static final int MAX_FILE_ATTEMPTS = 6;
+    /** Longer than a failover takes. */
+    private static final long MAX_STALL_MILLIS = 10_000;
+
+    private static final long MAX_PAUSE_MILLIS = 200;
+    private static final long CATALOG_MILLIS = 1_000;
+
+    /** What a node's scans work with. {@code tasks} are those under way. */
+    record Tools(NodeContext node, Cluster cluster, Catalog catalog, Set<RemoteTask> tasks) {}
+
+    private final Tools tools;
+    private final TableDefinition table;
+    private final ScanRequest request;
+    private final Job job;
+    private final boolean local;
+    private final Deadline deadline;
+    private final ScanResult result;
+    private final Tiling tiling;
+    private final Map<String, Semaphore> slots = new ConcurrentHashMap<>();
+    private volatile @Nullable TidewaterException lastRefusal;
+
+    Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, boolean local, ScanResult result) {
+        this.tools = tools;
+        this.table = table;
+        this.request = request;
+        this.job = job;
+        this.local = local;
+        this.deadline = result.deadline();
+        this.result = result;
+        this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
+    }
+
+    void run() {
+        try {
+            // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
+            if (request.only() != null || tools.catalog().knownBoundary(table.id()) == null) {
+                runWave(assignHot(tiling.unread(), 0), List.of(), null);
+            }
+            readInRounds();
+            if (!tiling.unread().isEmpty() && lastRefusal != null && lastRefusal.code() == ErrorCode.OVERLOADED) {
+                throw lastRefusal;
+            }
+            tiling.checkWhole();
+            result.end();
+        } catch (RuntimeException | Error e) {
+            result.fail(TidewaterException.from(e));
+        }
+    }
+
+    private void readInRounds() {
+        // Stopping just short of the deadline leaves time to say which partition is missing.
+        Deadline stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
+        for (int attempt = 0; !tiling.unread().isEmpty() && !(local && attempt > 2); attempt++) {
+            if (attempt > 0) {
+                if (stall.hasPassed()) {
+                    return;
+                }
+                result.countReplan();
+                pause(attempt - 1);
+            }
+            PositionRanges before = tiling.unread();
+            long startNanos = System.nanoTime();
+            try (TableVersion version = pin(attempt)) {
+                readRound(version, attempt, startNanos);
+            }
+            if (!before.equals(tiling.unread())) {
+                stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
+            }
+        }
+    }
+
+    /** Hot rows are evicted only once they are durable, so a newer version has what has gone. */
+    private TableVersion pin(int attempt) {
+        if (attempt >= 2) {
+            try {
+                Deadline soon = deadline.atMostMillis(CATALOG_MILLIS);
+                return await(tools.catalog().pinCurrent(table.id(), soon), soon);
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient()) {
+                    throw e;
+                }
+            }
+        }
+        return await(tools.catalog().pin(table.id(), deadline), deadline);
+    }
+
+    private static TableVersion await(CompletableFuture<TableVersion> version, Deadline limit) {
+        try {
+            return limit.await(version);
+        } catch (TidewaterException e) {
+            version.thenAccept(TableVersion::close);
+            throw e;
+        }
+    }
+
+    private void readRound(TableVersion version, int attempt, long startNanos) {
+        ReadPlanner.Split split = ReadPlanner.split(tiling.unread(), version.boundary());
+        Map<String, PositionRanges> hot = assignHot(split.hot(), attempt);
+        if (split.cold().isEmpty()) {
+            result.countPlanning(startNanos);
+            runWave(hot, List.of(), null);
+            return;
+        }
+        ReadPlanner.checkRetention(
+                request.cut(),
+                version.retentionFloorMicros(),
+                table.timeColumn().orElse(null),
+                request.filters());
+        try (Stream<DataFile> planned =
+                version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
+            Iterator<DataFile> files = planned.iterator();
+            long waveNanos = startNanos;
+            do {
+                List<DataFile> wave = new ArrayList<>();
+                while (wave.size() < WAVE_FILES && files.hasNext()) {
+                    wave.add(files.next());
+                }
+                result.countPlanning(waveNanos);
+                runWave(hot, wave, split.fileFilter());
+                hot = Map.of();
+                waveNanos = System.nanoTime();
+            } while (files.hasNext());
+        }
+        tiling.cover(split.cold());
+    }
+
+    private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
+        if (local) {
+            return hot.isEmpty() ? Map.of() : Map.of(tools.node().nodeId(), hot);
+        }
+        ClusterState state = tools.cluster().state();
+        return ReadPlanner.assignHot(hot, state.table(table.id()).assignments(), state.members(), attempt);
+    }
+
+    /** Returns only if every file has been read. Hot ranges that could not be read stay in the tiling. */
+    private void runWave(Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
+        Map<String, PositionRanges> hotLeft = new HashMap<>(hot);
+        List<DataFile> unread = files;
+        Set<String> failedNodes = ConcurrentHashMap.newKeySet();
+        for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
+            if (attempt > 0) {
+                if (attempt == MAX_FILE_ATTEMPTS) {
+                    throw Objects.requireNonNull(lastRefusal);
+                }
+                result.countReplan();
+                pause(2 * attempt - 2);
+            }
+            // Every other attempt asks the first choice again, which may be the only node that has the file.
+            Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
+            Queue<DataFile> failedFiles = new ConcurrentLinkedQueue<>();
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                assignFiles(unread, avoided).forEach((node, ofNode) -> {
+                    for (List<DataFile> ofTask : ReadPlanner.tasksOf(ofNode, job.key() == null)) {
+                        Task task = taskOf(hotLeft.remove(node), ofTask, fileFilter);
+                        threads.execute(() -> {
+                            if (!runTask(node, task)) {
+                                failedNodes.add(node);
+                                failedFiles.addAll(ofTask);
+                            }
+                        });
+                    }
+                });
+                hotLeft.forEach((node, ranges) ->
+                        threads.execute(() -> runTask(node, taskOf(ranges, List.of(), null))));
+                hotLeft.clear();
+            }
+            result.check();
+            unread = List.copyOf(failedFiles);
+        }
+    }
+
+    private Map<String, List<DataFile>> assignFiles(List<DataFile> files, Set<String> avoided) {
+        String self = tools.node().nodeId();
+        return local
+                ? Map.of(self, files)
+                : ReadPlanner.assignFiles(files, tools.cluster().state().members(), job.key() == null, avoided, self);
+    }
+
+    private Task taskOf(@Nullable PositionRanges hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
+        return new Task(
+                new TaskId(ThreadLocalRandom.current().nextLong()),
+                job,
+                hot == null ? PositionRanges.EMPTY : hot,
+                files.stream()
+                        .map(file -> new StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
+                        .toList(),
+                fileFilter,
+                deadline.remainingMillis());
+    }
+
+    /** Returns whether it succeeded. If it cannot be tried again, the whole scan fails. */
+    private boolean runTask(String node, Task task) {
+        RemoteTask remote = new RemoteTask(tools.node().peers(), node, task, deadline);
+        Semaphore slot = slots.computeIfAbsent(node, _ -> new Semaphore(TASKS_PER_NODE));
+        slot.acquireUninterruptibly();
+        tools.tasks().add(remote);
+        try {
+            ScanProtocol.End end = result.read(remote);
+            tiling.cover(end.covered());
+            return true;
+        } catch (RuntimeException | Error e) {
+            TidewaterException failure = TidewaterException.from(e);
+            lastRefusal = failure;
+            if (remote.hasDelivered() || !failure.code().isTransient() || deadline.hasPassed()) {
+                result.fail(failure);
+            }
+            return false;
+        } finally {
+            tools.tasks().remove(remote);
+            slot.release();
+        }
+    }
+
+    /** No pause comes before the first retry, which usually just needs another node or a newer version. */
+    private void pause(int retries) {
+        if (retries > 0) {
+            long millis = Math.min(MAX_PAUSE_MILLIS, 2L << Math.min(retries, 8));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.min(millis, deadline.remainingMillis())));
+        }
+        result.check();
+    }
+}

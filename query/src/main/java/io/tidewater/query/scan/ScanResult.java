@@ -1,0 +1,133 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.query.engine.BatchQueue;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.scan.ScanStatistics.Tier;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Where the pages of a scan's tasks come together for its reader. */
+final class ScanResult implements Scans.Result {
+    private static final long BUFFER_BYTES = 4 << 20;
+
+    private final Engine engine;
+    private final Job job;
+    private final Deadline deadline;
+    private final BatchQueue batches;
+    private final Set<RemoteTask> tasks = ConcurrentHashMap.newKeySet();
+    /** Empty if the scan has ended without running a fragment. */
+    private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
+
+    private final AtomicReference<ScanStatistics> statistics =
+            new AtomicReference<>(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0));
+
+    ScanResult(Engine engine, Job job, Deadline deadline) {
+        this.engine = engine;
+        this.job = job;
+        this.deadline = deadline;
+        this.batches = new BatchQueue(BUFFER_BYTES, deadline);
+        if (job.sql() == null) {
+            columns.complete(Results.columnsOf(job.columns()));
+        }
+    }
+
+    @Override
+    public List<ResultColumn> columns() {
+        if (deadline.await(columns).isEmpty()) {
+            Input none = new Input.Batches(Results.columnsOf(job.columns()), List.of());
+            try (BatchStream empty =
+                    engine.run(Objects.requireNonNull(job.sql()).over(none), deadline)) {
+                columns.obtrudeValue(empty.columns());
+            }
+        }
+        return columns.resultNow();
+    }
+
+    @Override
+    public @Nullable ColumnBatch next() {
+        try {
+            return batches.take();
+        } catch (TidewaterException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public ScanStatistics statistics() {
+        return Objects.requireNonNull(statistics.get());
+    }
+
+    @Override
+    public void close() {
+        fail(BatchQueue.cancelled());
+    }
+
+    Deadline deadline() {
+        return deadline;
+    }
+
+    /** Passes on all of a task's rows. It blocks while the reader is behind. */
+    ScanProtocol.End read(RemoteTask task) {
+        tasks.add(task);
+        try {
+            check();
+            ScanProtocol.End end = task.read(page -> {
+                if (page.columns() != null) {
+                    columns.complete(page.columns());
+                }
+                page.batches().forEach(batches::put);
+            });
+            count(new ScanStatistics(end.hot(), end.cold(), 0, 0));
+            return end;
+        } finally {
+            tasks.remove(task);
+        }
+    }
+
+    void countPlanning(long startNanos) {
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, (System.nanoTime() - startNanos) / 1_000, 0));
+    }
+
+    void countReplan() {
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1));
+    }
+
+    /** Throws if the scan has failed or been closed. */
+    void check() {
+        batches.check();
+    }
+
+    void end() {
+        columns.complete(List.of());
+        batches.end();
+    }
+
+    void fail(TidewaterException failure) {
+        batches.fail(failure);
+        columns.completeExceptionally(failure);
+        tasks.forEach(RemoteTask::cancel);
+    }
+
+    private void count(ScanStatistics more) {
+        statistics.accumulateAndGet(
+                more,
+                (sum, next) -> new ScanStatistics(
+                        sum.hot().plus(next.hot()),
+                        sum.cold().plus(next.cold()),
+                        sum.planMicros() + next.planMicros(),
+                        sum.replans() + next.replans()));
+    }
+}

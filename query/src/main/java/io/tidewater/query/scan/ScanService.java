@@ -1,0 +1,73 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** One node's part in scans: it coordinates its own, and works for any node's. Every node with rows needs exactly one. */
+public final class ScanService implements Scans, AutoCloseable {
+    private final Engine engine;
+    private final Scan.Tools tools;
+    private final Worker worker;
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("scan-timer").daemon().factory());
+
+    public ScanService(
+            NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
+        this.engine = engine;
+        this.tools = new Scan.Tools(node, cluster, catalog, ConcurrentHashMap.newKeySet());
+        HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
+        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
+        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files));
+        timer.scheduleWithFixedDelay(hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        cluster.subscribe(this::abandonSilentNodes);
+    }
+
+    @Override
+    public Result scan(ScanRequest request, Deadline deadline) {
+        return start(request, false, deadline);
+    }
+
+    @Override
+    public Result scanLocally(ScanRequest request, Deadline deadline) {
+        return start(request, true, deadline);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        tools.tasks().forEach(RemoteTask::cancel);
+        worker.close();
+    }
+
+    private Result start(ScanRequest request, boolean local, Deadline deadline) {
+        TableDefinition table =
+                tools.cluster().state().table(request.cut().tableId()).definition();
+        Job job = Job.of(table, request);
+        ScanResult result = new ScanResult(engine, job, deadline);
+        Thread.startVirtualThread(new Scan(tools, table, request, job, local, result)::run);
+        return result;
+    }
+
+    private void abandonSilentNodes(ClusterState state) {
+        state.members().values().stream()
+                .filter(member -> !ReadPlanner.isRunning(member)
+                        && !member.id().equals(tools.node().nodeId()))
+                .forEach(member -> {
+                    worker.abandon(member.id());
+                    tools.tasks().stream()
+                            .filter(task -> task.node().equals(member.id()))
+                            .forEach(RemoteTask::abandon);
+                });
+    }
+}

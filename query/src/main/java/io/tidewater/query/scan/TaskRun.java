@@ -1,0 +1,162 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.RangeLookup;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.parquet.FileRead;
+import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
+import io.tidewater.query.scan.ScanProtocol.Task;
+import io.tidewater.query.scan.ScanStatistics.Tier;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** Carries out one task on a worker's thread: first its hot ranges, then its files. */
+final class TaskRun {
+    /** Pinned rows hold up the log, so a reader that stalls for this long loses its query. */
+    private static final long MAX_PINNED_WAIT_MILLIS = 60_000;
+
+    /** Rows picked in Java go to the fragment in sets of this size. */
+    private static final long MAX_PICKED_BYTES = 8 << 20;
+
+    /** What a node's tasks work with. */
+    record Tools(Engine engine, HotTier hotTier, HotKeys hotKeys, OpenFiles.Shared files) {}
+
+    private final Tools tools;
+    private final Task task;
+    private final Job job;
+    private final Exchange exchange;
+    private final RowFilter filter;
+    private List<ColumnBatch> picked = new ArrayList<>();
+    private long pickedBytes;
+    private int fragments;
+
+    TaskRun(Tools tools, Task task, Exchange exchange) {
+        this.tools = tools;
+        this.task = task;
+        this.job = task.job();
+        this.exchange = exchange;
+        this.filter = job.filter(job.sql() == null ? exchange::add : this::pick);
+    }
+
+    void run() {
+        long startNanos = System.nanoTime();
+        PositionRanges candidates = job.key() == null || task.hot().isEmpty()
+                ? task.hot()
+                : tools.hotKeys().candidates(job.tableId(), job.key(), filter, task.hot());
+        PositionRanges missing = PositionRanges.EMPTY;
+        long hotRows = 0;
+        long hotBytes = 0;
+        if (!candidates.isEmpty()) {
+            exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
+            try (HotRows rows = tools.hotTier().pin(job.tableId(), candidates)) {
+                new Tiling(candidates).cover(rows.covered());
+                missing = candidates.minus(rows.covered());
+                for (HotBatch batch : rows.batches()) {
+                    hotRows += batch.rowCount();
+                    hotBytes += batch.batch().sizeBytes();
+                }
+                readHot(rows.batches());
+            }
+            exchange.bePatientFor(Long.MAX_VALUE);
+        }
+        Tier hot = new Tier(fragments, 0, hotBytes, 0, hotRows, microsSince(startNanos));
+        Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
+        exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
+    }
+
+    private void readHot(List<HotBatch> batches) {
+        if (job.picksRows()) {
+            for (HotBatch batch : batches) {
+                exchange.check();
+                filter.add(batch);
+            }
+            finishPicking();
+        } else if (!batches.isEmpty()) {
+            runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
+        }
+    }
+
+    private Tier readCold() {
+        long startNanos = System.nanoTime();
+        fragments = 0;
+        try (OpenFiles files = new OpenFiles(tools.files(), task.files(), exchange.deadline())) {
+            long rows = !job.picksRows() && scanInEngine(files)
+                    ? task.files().stream().mapToLong(StoredFile::rowCount).sum()
+                    : pickFrom(files);
+            long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
+            return new Tier(fragments, task.files().size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
+        } catch (IOException e) {
+            throw OpenFiles.unreadable(e);
+        }
+    }
+
+    /**
+     * Returns false, having done nothing, if a file has a wider type than the cut's. DuckDB would narrow every row of it,
+     * and fail on a later row that does not fit.
+     */
+    private boolean scanInEngine(OpenFiles files) {
+        List<Integer> fields = filter.fieldsRead(task.fileFilter() != null);
+        List<Optional<Path>> paths = files.prepare((file, footer) ->
+                footer.fitsIn(job.columns()) ? Optional.of(file.fetch(footer.piecesFor(fields))) : Optional.empty());
+        if (paths.contains(Optional.<Path>empty())) {
+            return false;
+        }
+        Input.Files local =
+                new Input.Files(paths.stream().map(Optional::orElseThrow).toList(), task.fileFilter());
+        runFragment(new Input.TableRows(job.columns(), List.of(), List.of(local), job.floor()));
+        return true;
+    }
+
+    /** Returns how many rows were in the pages that it read. */
+    private long pickFrom(OpenFiles files) throws IOException {
+        RowFilter.Positions only = task.fileFilter() == null ? null : new RangeLookup(task.fileFilter())::contains;
+        long rows = 0;
+        for (FileRead read : files.prepare((file, footer) -> new FileRead(file, footer, filter, only))) {
+            read.run(exchange::check);
+            rows += read.rowCount();
+        }
+        finishPicking();
+        return rows;
+    }
+
+    private void pick(ColumnBatch batch) {
+        picked.add(batch);
+        pickedBytes += batch.sizeBytes();
+        if (pickedBytes >= MAX_PICKED_BYTES) {
+            runFragmentOnPicked();
+        }
+    }
+
+    private void finishPicking() {
+        filter.flush();
+        if (!picked.isEmpty()) {
+            runFragmentOnPicked();
+        }
+    }
+
+    private void runFragmentOnPicked() {
+        runFragment(new Input.Batches(Results.columnsOf(job.columns()), picked));
+        picked = new ArrayList<>();
+        pickedBytes = 0;
+    }
+
+    private void runFragment(Input rows) {
+        fragments++;
+        exchange.addAll(tools.engine().run(Objects.requireNonNull(job.sql()).over(rows), exchange.deadline()));
+    }
+
+    private static long microsSince(long startNanos) {
+        return (System.nanoTime() - startNanos) / 1_000;
+    }
+}

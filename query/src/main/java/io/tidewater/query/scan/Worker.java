@@ -1,0 +1,114 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.query.engine.BatchQueue;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.DuckErrors;
+import io.tidewater.query.scan.ScanProtocol.Page;
+import io.tidewater.query.scan.ScanProtocol.Task;
+import io.tidewater.query.scan.ScanProtocol.TaskId;
+import io.tidewater.spi.node.NodeContext;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
+final class Worker implements AutoCloseable {
+    private static final int MAX_TASKS = 256;
+
+    private final TaskRun.Tools tools;
+    private final Map<TaskId, Exchange> running = new ConcurrentHashMap<>();
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            0,
+            MAX_TASKS,
+            30,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("scan-", 0).daemon().factory());
+    private final LongAdder tasks;
+
+    Worker(NodeContext node, TaskRun.Tools tools) {
+        this.tools = tools;
+        tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
+        node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
+        node.peers().serve(ScanProtocol.START, this::start);
+        node.peers().serve(ScanProtocol.NEXT, (id, _) -> next(id));
+        node.peers().serve(ScanProtocol.CANCEL, (id, _) -> {
+            Exchange exchange = running.get(id);
+            if (exchange != null) {
+                cancel(exchange);
+            }
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
+        node.peers().onDisconnect(this::abandon);
+    }
+
+    /** Stops the tasks of a coordinator that has gone. */
+    void abandon(String coordinator) {
+        running.values().stream()
+                .filter(exchange -> exchange.coordinator().equals(coordinator))
+                .forEach(Worker::cancel);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+        running.values().forEach(Worker::cancel);
+        try {
+            // Tasks read the log's memory, which goes when the node stops.
+            threads.awaitTermination(5, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private CompletableFuture<Page> start(Task task, String coordinator) {
+        tasks.increment();
+        Exchange exchange = new Exchange(coordinator, Deadline.afterMillis(task.timeoutMillis()));
+        CompletableFuture<Page> first = exchange.ask();
+        running.put(task.id(), exchange);
+        try {
+            threads.execute(() -> run(task, exchange));
+        } catch (RejectedExecutionException e) {
+            running.remove(task.id());
+            exchange.fail(
+                    threads.isShutdown()
+                            ? DuckErrors.failure(ErrorCode.UNAVAILABLE, "A node is stopping")
+                            : DuckErrors.failure(ErrorCode.OVERLOADED, "A node is running too many scans"));
+        }
+        return first;
+    }
+
+    private void run(Task task, Exchange exchange) {
+        try {
+            new TaskRun(tools, task, exchange).run();
+        } catch (RuntimeException | Error e) {
+            exchange.sendFailure(TidewaterException.from(e));
+        } finally {
+            running.remove(task.id());
+        }
+    }
+
+    private CompletableFuture<Page> next(TaskId id) {
+        Exchange exchange = running.get(id);
+        return exchange != null
+                ? exchange.ask()
+                : CompletableFuture.failedFuture(DuckErrors.failure(
+                        ErrorCode.UNAVAILABLE, "A node gave up its part of the query before the result was read"));
+    }
+
+    private static void cancel(Exchange exchange) {
+        BatchStream statement = exchange.fail(BatchQueue.cancelled());
+        if (statement != null) {
+            Thread.startVirtualThread(statement::close);
+        }
+    }
+}
