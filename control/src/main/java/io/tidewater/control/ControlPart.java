@@ -75,16 +75,19 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
+        CompletableFuture<Void> seated = CompletableFuture.completedFuture(null);
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
             service = new ControllerService(context, voters, store, tables);
-            service.start();
+            seated = service.start();
         }
         ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation);
-        link.start();
+        // A voter registers only once it can vote again, so that a rolling restart which waits for that keeps the
+        // quorum.
+        link.start(seated);
         context.metrics()
                 .gauge(
                         "controller_leader",

@@ -46,7 +46,8 @@ final class ControllerService implements AutoCloseable {
         surroundings = new Leadership.Surroundings(context, voter, store, tables, thread);
     }
 
-    void start() {
+    /** See {@link Voter#start}. */
+    CompletableFuture<Void> start() {
         Peers peers = context.peers();
         peers.serve(
                 ControlProtocol.REGISTER,
@@ -64,8 +65,9 @@ final class ControllerService implements AutoCloseable {
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         peers.onDisconnect(this::syncSoon);
-        voter.start();
+
         thread.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        return voter.start();
     }
 
     @Nullable

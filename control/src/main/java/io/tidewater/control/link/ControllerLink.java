@@ -89,9 +89,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
     }
 
-    public void start() {
+    public void start(CompletableFuture<Void> mayRegister) {
         peers.serve(ControlProtocol.SYNC, this::sync);
-        applier.execute(this::register);
+        mayRegister.thenRunAsync(this::register, applier);
     }
 
     /** The voter that has synced this node lately, if any. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -78,6 +79,10 @@ final class Machine extends BaseStateMachine {
                                         .getLong();
                             }
                             loadSnapshot();
+                            requireNoSkippedSnapshot(raftStorage
+                                    .getStorageDir()
+                                    .getStateMachineDir()
+                                    .toPath());
                         },
                         IOException.class);
     }
@@ -135,9 +140,22 @@ final class Machine extends BaseStateMachine {
     private void loadSnapshot() throws IOException {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
+
             Change whole = Change.decode(readChecked(snapshot.getFile().getPath()));
             advance(whole.applyTo(ControlState.EMPTY), snapshot.getIndex());
             setLastAppliedTermIndex(snapshot.getTermIndex());
+        }
+    }
+
+    /** Ratis takes a snapshot whose digest it cannot read for no snapshot at all. */
+    private void requireNoSkippedSnapshot(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            if (lastChangeIndex < 0
+                    && files.anyMatch(file -> SimpleStateMachineStorage.SNAPSHOT_REGEX
+                            .matcher(file.getFileName().toString())
+                            .matches())) {
+                throw new IOException("A snapshot in %s cannot be read".formatted(folder));
+            }
         }
     }
 

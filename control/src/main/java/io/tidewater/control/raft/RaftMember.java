@@ -74,6 +74,10 @@ final class RaftMember implements AutoCloseable {
         try {
             server.start();
             division = server.getDivision(GROUP_ID);
+            SnapshotInfo snapshot = machine.getLatestSnapshot();
+            if (division.getRaftLog().getStartIndex() > (snapshot == null ? 0 : snapshot.getIndex() + 1)) {
+                throw new IOException("No snapshot covers the entries that were purged from the log");
+            }
         } catch (IOException | RuntimeException e) {
             server.close();
             throw e;

@@ -7,12 +7,14 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
-import java.io.EOFException;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,9 +30,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +48,7 @@ public final class Voter implements AutoCloseable {
     private static final long ASK_MILLIS = 500;
     private static final long REOPEN_MILLIS = 5_000;
     private static final int MAX_QUEUED_MESSAGES = 64;
+    private static final int PROBE_BYTES = 2 << 20;
 
     /**
      * A term in which this voter leads.
@@ -80,6 +80,7 @@ public final class Voter implements AutoCloseable {
     private final Semaphore alarm = new Semaphore(0);
 
     private final Thread watcher;
+    private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
     private volatile @Nullable RaftMember member;
     private volatile String trouble = "this voter to read its log";
@@ -95,7 +96,8 @@ public final class Voter implements AutoCloseable {
         watcher = Thread.ofPlatform().name("raft-watcher").daemon().unstarted(this::watch);
     }
 
-    public void start() {
+    /** The future completes once this voter has asked the others for their answers, or has failed to start. */
+    public CompletableFuture<Void> start() {
         peers.serve(
                 STANDING, (_, _) -> CompletableFuture.completedFuture(running().standing()));
         peers.serve(PeersRpc.RAFT, this::receive);
@@ -105,6 +107,7 @@ public final class Voter implements AutoCloseable {
             }
         });
         watcher.start();
+        return firstRound;
     }
 
     public @Nullable Term leadingTerm() {
@@ -217,6 +220,7 @@ public final class Voter implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
                 trouble = "voter %s to be able to use %s: %s".formatted(self, directory, e);
                 LOG.error("The controller's voter has stopped, and will start again", e);
+                firstRound.complete(null);
                 awaitAlarm(REOPEN_MILLIS);
             }
         }
@@ -234,6 +238,7 @@ public final class Voter implements AutoCloseable {
                     return true;
                 }
                 current.gate().hear(answers);
+                firstRound.complete(null);
                 awaitAlarm(ROUND_MILLIS);
             } else {
                 watchLeader(current);
@@ -301,18 +306,28 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    /** Whether the files' content is at fault. A full disk, a lock or a missing right is no reason to give up a log. */
-    private static boolean isDamage(Throwable failure) {
-        Throwable root = failure;
-        while (root.getCause() != null) {
-            root = root.getCause();
+    /**
+     * Whether the files' content is at fault. Ratis reports that with all kinds of exceptions, so this rules out the other
+     * causes: a lock, a missing right, a later release's format, or a disk that is full.
+     */
+    private boolean isDamage(Throwable failure) throws IOException {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof Error
+                    || cause instanceof FileSystemException
+                    || cause instanceof FileNotFoundException
+                    || cause instanceof OverlappingFileLockException
+                    || cause instanceof UnsupportedOperationException
+                    || String.valueOf(cause.getMessage()).contains("already locked")) {
+                return false;
+            }
         }
-        return root instanceof ChecksumException
-                || root instanceof EOFException
-                || root instanceof CorruptedFileException
-                || root instanceof InvalidProtocolBufferException
-                || root instanceof NumberFormatException
-                || (root instanceof IllegalStateException && !(root instanceof OverlappingFileLockException));
+        Path probe = directory.resolveSibling("control-probe");
+        try {
+            Files.write(probe, new byte[PROBE_BYTES], StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        } finally {
+            Files.deleteIfExists(probe);
+        }
+        return true;
     }
 
     /** The folder is kept for an operator to look at, and the voter goes on as one with an empty disk. */

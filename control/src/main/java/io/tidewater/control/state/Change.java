@@ -73,7 +73,8 @@ public record Change(
 
     public static Change decode(byte[] bytes) {
         if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
-            throw new IllegalArgumentException("The controller's state is in a format that this release cannot read");
+            throw new UnsupportedOperationException(
+                    "The controller's state is in a format that this release cannot read");
         }
         return Records.fromBytes(Arrays.copyOfRange(bytes, 1, bytes.length), Change.class);
     }

@@ -1,0 +1,325 @@
+package io.tidewater.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.Tables;
+import io.tidewater.control.link.Link;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The production {@link Controller} and {@link Link}s on a simulated clock and network, all drawn from one seed. Raft is
+ * reduced to what it guarantees: a proposal commits a little later, or may or may not if its leader is deposed.
+ */
+final class Simulation {
+    static final Timing TIMING = new Timing(1_000, 20_000, 3_000);
+
+    enum Condition {
+        RUNNING,
+        KILLED,
+        PAUSED
+    }
+
+    /** A node whose log starts any epoch that a quorum of its replicas can be reached for. */
+    final class Node {
+        final Member member;
+        final Link link;
+        final Set<String> cutFrom = new HashSet<>();
+        Condition condition = Condition.RUNNING;
+        long receivedBytes;
+
+        Node(String id, String zone) {
+            long runId = random.nextLong();
+            member = new Member(
+                    id, runId, id + ":7402", id + ":7401", zone, Set.of(Member.Role.INGEST), Member.State.UP, false);
+            link = new Link(id, runId);
+        }
+
+        boolean reaches(String otherId) {
+            return nodes.get(otherId).condition == Condition.RUNNING && !cutFrom.contains(otherId);
+        }
+
+        void nudge() {
+            messages++;
+            toLeader(leader -> leader.syncSoon(member.id()));
+        }
+
+        void work() {
+            ClusterState known = link.state().cluster();
+            Map<PartitionId, Integer> epochs = Tables.awaitingActivation(known, member.runId());
+            epochs.keySet()
+                    .removeIf(id -> known.table(id.tableId()).assignments().get(id.partition()).replicas().stream()
+                                    .filter(this::reaches)
+                                    .count()
+                            < 2);
+            link.activate(epochs);
+            if (link.setCaughtUp(true) || !epochs.isEmpty()) {
+                nudge();
+            }
+        }
+    }
+
+    private record Event(long atMillis, long sequence, Runnable action) {}
+
+    final Random random;
+    final Map<String, Node> nodes = new TreeMap<>();
+    ControlState state = ControlState.EMPTY;
+    long nowMillis;
+    /** To and from the controller's leader. */
+    long messages;
+
+    long bytes;
+    long changes;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingLong(Event::sequence));
+    private final IdentityHashMap<byte[], Change> decoded = new IdentityHashMap<>();
+    private final Invariants invariants = new Invariants();
+    private long sequence;
+    private Controller controller;
+
+    Simulation(long seed, int nodeCount, int zoneCount) {
+        random = new Random(seed);
+        for (int i = 0; i < nodeCount; i++) {
+            start("n" + i, zoneCount == 0 ? "" : "z" + i % zoneCount);
+        }
+        elect(0);
+        every(Controller.TICK_MILLIS, () -> {
+            handle(controller, _ -> {});
+            return true;
+        });
+        runUntil(
+                "the cluster may be founded",
+                5_000,
+                () -> controller != null && controller.prepareFounding(ClusterRecord.NONE) == 1);
+        handle(controller, leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
+        runUntil(
+                "every node has registered",
+                60_000,
+                () -> nodes.values().stream().allMatch(node -> node.link.isRegistered()));
+    }
+
+    void start(String id, String zone) {
+        Node node = new Node(id, zone);
+        nodes.put(id, node);
+        every(random.nextLong(200, 600), () -> {
+            if (node.condition == Condition.RUNNING) {
+                if (!node.link.isRegistered()) {
+                    messages += 2;
+                    toLeader(leader -> leader.register(new ControlProtocol.Registration(node.member, 0)));
+                } else {
+                    node.work();
+                    node.cutFrom.forEach(peer -> {
+                        if (node.link.suspect(peer, nowMillis)) {
+                            node.nudge();
+                        }
+                    });
+                }
+            }
+            return node.condition != Condition.KILLED;
+        });
+    }
+
+    void kill(String id) {
+        nodes.get(id).condition = Condition.KILLED;
+        toLeader(leader -> leader.syncSoon(id));
+    }
+
+    /** Deposes the controller's leader. The next has only the replicated state. */
+    void elect(long afterMillis) {
+        controller = null;
+        after(afterMillis, () -> {
+            Effects effects = new Effects();
+            controller = new Controller(state, List.of("n0", "n1", "n2"), TIMING, false, effects, nowMillis);
+            effects.owner = controller;
+        });
+    }
+
+    /** Repeats a request until it is answered, with a store that takes every edit at once. */
+    Answer request(Command command) {
+        ControlProtocol.Request request = new ControlProtocol.Request(random.nextLong(), command);
+        while (true) {
+            runUntil("there is a leader", 10_000, () -> controller != null);
+            AtomicReference<CompletableFuture<Answer>> answer = new AtomicReference<>();
+            handle(controller, leader -> answer.set(leader.request(request)));
+            runUntil("the request is answered", 10_000, () -> answer.get().isDone());
+            if (answer.get().join().waitingFor() == null) {
+                return answer.get().join();
+            }
+        }
+    }
+
+    void run(long millis) {
+        long endMillis = nowMillis + millis;
+        while (events.peek().atMillis() <= endMillis) {
+            Event event = events.poll();
+            nowMillis = event.atMillis();
+            event.action().run();
+        }
+        nowMillis = endMillis;
+    }
+
+    /** Returns how long that took. */
+    long runUntil(String what, long limitMillis, BooleanSupplier condition) {
+        long startMillis = nowMillis;
+        while (!condition.getAsBoolean()) {
+            assertThat(nowMillis - startMillis)
+                    .as("simulated time until " + what)
+                    .isLessThan(limitMillis);
+            run(10);
+        }
+        return nowMillis - startMillis;
+    }
+
+    /** Runs until nothing has changed for longer than any timer. Returns the time to the last change. */
+    long settle() {
+        long startMillis = nowMillis;
+        long changedAtMillis = nowMillis;
+        while (nowMillis - changedAtMillis < 5_000) {
+            assertThat(nowMillis - startMillis)
+                    .as("simulated time until changes stop")
+                    .isLessThan(300_000);
+            long version = state.version();
+            run(100);
+            changedAtMillis = state.version() == version ? changedAtMillis : nowMillis;
+        }
+        return changedAtMillis - startMillis;
+    }
+
+    Stream<Assignment> assignments() {
+        return Tables.assignments(state.cluster());
+    }
+
+    /** Whether every partition is active, and its leader is running and knows it. */
+    boolean isServing() {
+        return state.tables().entrySet().stream()
+                .allMatch(table -> IntStream.range(
+                                0, table.getValue().assignments().size())
+                        .allMatch(partition -> {
+                            Assignment assignment =
+                                    table.getValue().assignments().get(partition);
+                            Node leader = nodes.get(assignment.leader());
+                            TablePlacement known = leader.link.state().tables().get(table.getKey());
+                            return assignment.isActive()
+                                    && leader.condition == Condition.RUNNING
+                                    && leader.member.runId() == assignment.leaderRunId()
+                                    && known != null
+                                    && known.assignments().get(partition).equals(assignment);
+                        }));
+    }
+
+    private final class Effects implements Controller.Effects {
+        Controller owner;
+
+        @Override
+        public void propose(byte[] encoded) {
+            after(random.nextLong(2, 8), () -> {
+                if (owner != controller && (controller != null || random.nextBoolean())) {
+                    return;
+                }
+                ControlState next = decode(encoded).applyTo(state);
+                invariants.check(state, next);
+                state = next;
+                changes++;
+                handle(owner, Controller::committed);
+                Ledger.Pending pending = state.ledger().pending();
+                if (pending != null) {
+                    handle(owner, leader -> leader.editStored(pending.requestId(), null));
+                }
+            });
+        }
+
+        @Override
+        public void sync(Member member, ControlProtocol.Sync sync) {
+            messages++;
+            after(random.nextLong(1, 3), () -> {
+                Node node = nodes.get(member.id());
+                if (node.condition != Condition.RUNNING) {
+                    boolean refused = node.condition == Condition.KILLED;
+                    after(
+                            refused ? 1 : TIMING.failureTimeoutMillis(),
+                            () -> handle(owner, leader -> leader.failed(member, refused)));
+                    return;
+                }
+                if (!sync.changes().isEmpty()) {
+                    node.link.setState(Link.advance(
+                            node.link.state(),
+                            sync.changes().stream().map(Simulation.this::decode).toList()));
+                    after(10, () -> {
+                        if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
+                            node.work();
+                        }
+                    });
+                }
+                Report report = node.link.report(nowMillis);
+                long size = sync.changes().stream()
+                        .mapToLong(change -> change.length)
+                        .sum();
+                node.receivedBytes += size;
+                bytes += size + Records.toBytes(report).length;
+                messages++;
+                after(random.nextLong(1, 3), () -> handle(owner, leader -> leader.answered(member, report)));
+            });
+        }
+
+        @Override
+        public boolean isStoreKnownDown() {
+            return false;
+        }
+    }
+
+    private Change decode(byte[] encoded) {
+        return decoded.computeIfAbsent(encoded, Change::decode);
+    }
+
+    private void toLeader(Consumer<Controller> event) {
+        after(random.nextLong(1, 3), () -> handle(controller, event));
+    }
+
+    private void handle(Controller target, Consumer<Controller> event) {
+        if (target != null && target == controller) {
+            target.advanceTo(nowMillis);
+            event.accept(target);
+            target.act();
+        }
+    }
+
+    private void every(long millis, BooleanSupplier repeat) {
+        after(millis, () -> {
+            if (repeat.getAsBoolean()) {
+                every(millis, repeat);
+            }
+        });
+    }
+
+    private void after(long millis, Runnable action) {
+        events.add(new Event(nowMillis + millis, sequence++, action));
+    }
+}

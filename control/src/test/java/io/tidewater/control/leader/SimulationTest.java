@@ -1,0 +1,338 @@
+package io.tidewater.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.Tables;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+    private static final int[] PARTITIONS = {2_000, 256, 16};
+
+    /** Run more with {@code -Dseeds=1000}. */
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("seeds", 12));
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void randomFaultsBreakNoInvariantAndEndInAnEvenPlacement(long seed) {
+        Simulation cluster = runRandomFaults(seed);
+
+        assertThat(cluster.isServing()).isTrue();
+        assertEven(cluster, cluster.nodes.size());
+        cluster.nodes.values().forEach(node -> assertThat(node.link.state()).isEqualTo(cluster.state));
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        Simulation first = runRandomFaults(3);
+        Simulation second = runRandomFaults(3);
+        assertThat(second.state).isEqualTo(first.state);
+        assertThat(second.messages).isEqualTo(first.messages);
+    }
+
+    @ParameterizedTest(name = "{0} nodes")
+    @ValueSource(ints = {10, 100, 1_000})
+    void theWorkForEachNodeDoesNotGrowWithTheCluster(int size) {
+        Simulation cluster = new Simulation(size, size, 3);
+        Meter meter = new Meter(cluster, size);
+        meter.print("form");
+        createTables(cluster, PARTITIONS);
+        cluster.settle();
+        meter.print("create");
+        assertEven(cluster, size);
+        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
+        assertThat(replicaPeers(cluster).getAverage()).isLessThan(6);
+
+        cluster.run(10_000);
+        assertThat(meter.changes()).isZero();
+        assertThat(meter.messages()).isLessThanOrEqualTo(10 * 2_100);
+        meter.print("idle 10 s");
+
+        cluster.kill("n5");
+        assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
+        meter.print("kill");
+        cluster.run(1_000);
+
+        cluster.nodes.get("n7").condition = Simulation.Condition.PAUSED;
+        cluster.runUntil(
+                "it is found down",
+                2_300,
+                () -> cluster.state.members().get("n7").state() == Member.State.DOWN);
+        meter.print("pause");
+        cluster.nodes.get("n7").condition = Simulation.Condition.RUNNING;
+
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(cluster.assignments())
+                .noneMatch(assignment -> assignment.replicas().contains("n5"));
+        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
+        assertThat(meter.newsBytes() / size).as("bytes of news for each node").isLessThan(40_000);
+        meter.print("replace");
+    }
+
+    @Test
+    void losingAZoneLeavesEveryPartitionServing() {
+        Simulation cluster = new Simulation(1, 30, 3);
+        createTables(cluster, PARTITIONS);
+        cluster.settle();
+
+        cluster.nodes.values().stream()
+                .filter(node -> node.member.zone().equals("z1"))
+                .forEach(node -> cluster.kill(node.member.id()));
+
+        assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
+    }
+
+    @Test
+    void growingFromTwelveToTwentyFourNodesEvensOutWithinTwoMinutes() {
+        Simulation cluster = new Simulation(1, 12, 3);
+        createTables(cluster, PARTITIONS);
+        cluster.settle();
+        Meter meter = new Meter(cluster, 24);
+
+        IntStream.range(12, 24).forEach(i -> cluster.start("n" + i, "z" + i % 3));
+
+        assertThat(cluster.settle()).isLessThan(120_000);
+        meter.print("grow");
+        assertEven(cluster, 24);
+        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
+    }
+
+    @Test
+    void aLeaderCutFromItsPeersLosesItsPartitionsAndDoesNotGetThemBackMeanwhile() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        cluster.nodes.get("n0").cutFrom.addAll(List.of("n1", "n2"));
+        cluster.settle();
+        assertThat(Tables.leaderCounts(cluster.state.cluster())).containsOnlyKeys("n1", "n2");
+
+        cluster.nodes.get("n0").cutFrom.clear();
+        cluster.settle();
+        assertEven(cluster, 3);
+    }
+
+    @Test
+    void oneBrokenLinkMovesNothing() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+        ControlState before = cluster.state;
+
+        cluster.nodes.get("n0").cutFrom.add("n1");
+        cluster.run(5_000);
+
+        assertThat(cluster.state).isEqualTo(before);
+    }
+
+    @Test
+    void aFlappingNodeGetsNoLeadershipsUntilItHasStayedUp() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        for (int round = 0; round < 6; round++) {
+            cluster.kill("n2");
+            cluster.run(1_000);
+            cluster.start("n2", "");
+            cluster.run(5_500);
+            assertThat(Tables.leaderCounts(cluster.state.cluster()).containsKey("n2"))
+                    .isEqualTo(round == 0);
+        }
+        cluster.run(60_000);
+        assertEven(cluster, 3);
+    }
+
+    @Test
+    void replicasMoveOffNodesThatAreGoneEvenIfTheyWereAQuorum() {
+        Simulation cluster = new Simulation(1, 5, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        for (String id : List.of("n3", "n4")) {
+            cluster.kill(id);
+        }
+        cluster.run(500);
+        for (String id : List.of("n3", "n4")) {
+            assertThat(cluster.request(new Command.DeclareGone(id)).refusal()).isNull();
+        }
+        cluster.settle();
+
+        assertThat(cluster.isServing()).isTrue();
+        assertThat(cluster.assignments())
+                .allMatch(assignment -> List.of("n0", "n1", "n2").containsAll(assignment.replicas()));
+    }
+
+    @Test
+    void aRequestForEpochsIsMetOnceAndNeverPastTheCeiling() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 1);
+        cluster.settle();
+        Supplier<Assignment> assignment =
+                () -> cluster.assignments().findFirst().orElseThrow();
+        Simulation.Node leader = cluster.nodes.get(assignment.get().leader());
+
+        leader.link.requestEpochs(Map.of(new PartitionId(1, 0), 1));
+        cluster.settle();
+        assertThat(assignment.get().epoch()).isEqualTo(2);
+        assertThat(assignment.get().leaderRunId()).isEqualTo(leader.member.runId());
+
+        int ceiling = cluster.state.ledger().epochCeiling();
+        for (int i = 0; i < ceiling + 10; i++) {
+            leader.link.requestEpochs(
+                    Map.of(new PartitionId(1, 0), assignment.get().epoch()));
+            leader.nudge();
+            cluster.run(30);
+        }
+        assertThat(assignment.get().epoch()).isEqualTo(ceiling);
+        assertThat(ClusterRecord.of(cluster.state).epochCeiling()).isGreaterThan(ceiling + 1_000);
+    }
+
+    private static Simulation runRandomFaults(long seed) {
+        Random shape = new Random(~seed * 0x9E3779B97F4A7C15L);
+        Simulation cluster = new Simulation(seed, shape.nextInt(3, 13), shape.nextInt(5));
+        createTables(cluster, 100, 16, 1);
+        for (int step = 0; step < 40; step++) {
+            Simulation.Node node = cluster.nodes.get("n" + cluster.random.nextInt(cluster.nodes.size()));
+            String id = node.member.id();
+            switch (cluster.random.nextInt(8)) {
+                case 0 -> cluster.kill(id);
+                case 1 -> {
+                    cluster.kill(id);
+                    cluster.start(id, node.member.zone());
+                }
+                case 2 ->
+                    node.condition = node.condition == Simulation.Condition.RUNNING
+                            ? Simulation.Condition.PAUSED
+                            : node.condition;
+                case 3 -> node.cutFrom.add("n" + cluster.random.nextInt(cluster.nodes.size()));
+                case 4 -> cluster.elect(cluster.random.nextInt(500));
+                case 5 -> cluster.request(new Command.Drain(id, cluster.random.nextBoolean()));
+                case 6 -> cluster.start("n" + cluster.nodes.size(), node.member.zone());
+                default -> heal(cluster, node);
+            }
+            node.cutFrom.remove(id);
+            cluster.run(cluster.random.nextInt(1 << cluster.random.nextInt(1, 16)));
+        }
+        List.copyOf(cluster.nodes.values()).forEach(node -> heal(cluster, node));
+        cluster.run(2_000);
+        cluster.nodes.keySet().forEach(id -> cluster.request(new Command.Drain(id, false)));
+        cluster.run(50_000);
+        cluster.settle();
+        return cluster;
+    }
+
+    private static void heal(Simulation cluster, Simulation.Node node) {
+        node.cutFrom.clear();
+        if (node.condition == Simulation.Condition.KILLED) {
+            cluster.start(node.member.id(), node.member.zone());
+        } else {
+            node.condition = Simulation.Condition.RUNNING;
+        }
+    }
+
+    private static void createTables(Simulation cluster, int... partitionCounts) {
+        for (int i = 0; i < partitionCounts.length; i++) {
+            Answer answer = cluster.request(new Command.CreateTable(Tables.table(i + 1, "t" + i, partitionCounts[i])));
+            assertThat(answer.refusal()).isNull();
+        }
+    }
+
+    private static void assertEven(Simulation cluster, int size) {
+        cluster.state.tables().values().forEach(table -> {
+            Map<String, Long> led = table.assignments().stream()
+                    .collect(Collectors.groupingBy(Assignment::leader, Collectors.counting()));
+            int partitions = table.assignments().size();
+            assertThat(led).hasSize(Math.min(size, partitions));
+            assertThat(led.values()).allMatch(count -> count == partitions / size || count == partitions / size + 1);
+        });
+    }
+
+    private static long zonesOf(Simulation cluster, Assignment assignment) {
+        return assignment.replicas().stream()
+                .map(id -> cluster.nodes.get(id).member.zone())
+                .distinct()
+                .count();
+    }
+
+    private static IntSummaryStatistics replicaPeers(Simulation cluster) {
+        Map<String, Set<String>> peers = new HashMap<>();
+        cluster.assignments()
+                .forEach(assignment -> assignment
+                        .replicas()
+                        .forEach(id ->
+                                peers.computeIfAbsent(id, _ -> new HashSet<>()).addAll(assignment.replicas())));
+        return peers.values().stream().mapToInt(set -> set.size() - 1).summaryStatistics();
+    }
+
+    /** Counts the leader's traffic since the last line that it printed. */
+    private static final class Meter {
+        private final Simulation cluster;
+        private final int size;
+        private long[] last = new long[5];
+
+        Meter(Simulation cluster, int size) {
+            this.cluster = cluster;
+            this.size = size;
+            if (!cluster.state.tables().isEmpty()) {
+                last = totals();
+            }
+        }
+
+        long changes() {
+            return cluster.changes - last[1];
+        }
+
+        long messages() {
+            return cluster.messages - last[2];
+        }
+
+        long newsBytes() {
+            return totals()[4] - last[4];
+        }
+
+        void print(String phase) {
+            System.out.printf(
+                    "%,5d nodes %-10s %,7d ms %,4d changes %,8d messages %,12d bytes; news for each node %,7d bytes; at most %d peers%n",
+                    size,
+                    phase,
+                    cluster.nowMillis - last[0],
+                    changes(),
+                    messages(),
+                    cluster.bytes - last[3],
+                    newsBytes() / size,
+                    Math.max(0, replicaPeers(cluster).getMax()));
+            last = totals();
+        }
+
+        private long[] totals() {
+            long news = cluster.nodes.values().stream()
+                    .mapToLong(node -> node.receivedBytes)
+                    .sum();
+            return new long[] {cluster.nowMillis, cluster.changes, cluster.messages, cluster.bytes, news};
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.tidewater.control.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class VoterGateTest {
+    private final VoterGate gate = new VoterGate("a", List.of("a", "b", "c"));
+
+    @Test
+    void itTakesNoPartUntilAllHaveAnswered() {
+        gate.hear(Map.of("a", standing(2, 2, 10), "b", standing(2, 2, 10)));
+
+        assertThat(gate.waitingFor()).containsExactly("c");
+        assertThat(gate.mayFollow(9)).isFalse();
+        assertThat(gate.mayVote(true, 9, new Standing.LogEnd(9, 99))).isFalse();
+    }
+
+    @Test
+    void itKeepsThePromisesThatTheOthersRemember() {
+        gate.hear(Map.of("a", standing(2, 2, 10), "b", standing(5, 4, 20), "c", standing(3, 3, 30)));
+
+        assertThat(gate.mayFollow(4)).as("a deposed leader").isFalse();
+        assertThat(gate.mayFollow(5)).isTrue();
+        assertThat(gate.mayVote(false, 5, new Standing.LogEnd(4, 20)))
+                .as("a term it may have voted in")
+                .isFalse();
+        assertThat(gate.mayVote(false, 6, new Standing.LogEnd(3, 30)))
+                .as("a lower log")
+                .isFalse();
+        assertThat(gate.mayVote(false, 6, new Standing.LogEnd(4, 20))).isTrue();
+        assertThat(gate.isInDoubt(0)).isFalse();
+    }
+
+    @Test
+    void aLogFromBeforeARestoreCountsForNothing() {
+        Standing outdated = standing(9, 9, 900);
+        Standing restored = new Standing(1, new Standing.LogEnd(1, 5), 2, List.of());
+        gate.hear(Map.of("a", restored, "b", restored, "c", outdated));
+
+        assertThat(gate.waitingFor()).containsExactly("c");
+    }
+
+    @Test
+    void losingAMajorityOfDisksLeavesDoubtUntilTheNextChange() {
+        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of());
+        gate.hear(Map.of("a", empty, "b", empty, "c", standing(3, 3, 30)));
+
+        assertThat(gate.isInDoubt(30)).isTrue();
+        assertThat(gate.isInDoubt(32)).isFalse();
+    }
+
+    private static Standing standing(long term, long lastTerm, long lastIndex) {
+        return new Standing(term, new Standing.LogEnd(lastTerm, lastIndex), 1, List.of());
+    }
+}
