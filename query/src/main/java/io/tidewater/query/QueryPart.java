@@ -1,0 +1,76 @@
+package io.tidewater.query;
+
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.EnginePart;
+import io.tidewater.query.scan.ScanService;
+import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.sql.run.Coordinator;
+import io.tidewater.query.sql.run.Readers;
+import io.tidewater.query.stage.Neighbours;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.stage.DerivedStages;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** SQL, scans, materialized views and search on one node. */
+public final class QueryPart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = Stream.of(Coordinator.SETTINGS, DerivedPart.SETTINGS)
+            .flatMap(List::stream)
+            .toList();
+
+    private final ScanService scans;
+    private final DerivedPart derived;
+    private final Coordinator coordinator;
+
+    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator) {
+        this.scans = scans;
+        this.derived = derived;
+        this.coordinator = coordinator;
+    }
+
+    /** It does not wait for other nodes. */
+    public static QueryPart start(
+            NodeContext node,
+            EnginePart enginePart,
+            Cluster cluster,
+            HotTier hotTier,
+            Catalog catalog,
+            ObjectStore store,
+            FileCache cache,
+            Supplier<Cuts> cuts,
+            RowWriter writer,
+            List<SystemTable> systemTables) {
+        Engine engine = enginePart.engine();
+        ScanService scans = new ScanService(node, engine, cluster, hotTier, catalog, cache);
+        DerivedPart derived = DerivedPart.start(
+                new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
+        Readers readers = new Readers(cuts, catalog, scans, derived.views(), derived.searches());
+        return new QueryPart(scans, derived, new Coordinator(node, engine, cluster, readers, writer, systemTables));
+    }
+
+    public SqlService sql() {
+        return coordinator;
+    }
+
+    public DerivedStages derivedStages() {
+        return derived.stages();
+    }
+
+    @Override
+    public void close() {
+        coordinator.close();
+        derived.close();
+        scans.close();
+    }
+}
