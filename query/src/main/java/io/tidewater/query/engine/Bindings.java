@@ -91,10 +91,11 @@ final class Bindings {
     private String select(String name, Input input) {
         return switch (input) {
             case Input.Batches(var columns, var batches) -> select(RowSource.of(columns, batches));
-            case Input.Reopened(var columns, var open) -> select(RowSource.streaming(columns, () -> own(open.get())));
+            case Input.Reopened(var columns, var open, long rows) ->
+                select(RowSource.streaming(columns, rows, () -> own(open.get())));
             case Input.Stream(var stream) -> {
                 AtomicBoolean opened = new AtomicBoolean();
-                yield select(RowSource.streaming(stream.columns(), () -> {
+                yield select(RowSource.streaming(stream.columns(), RowSource.STREAM_ROWS_GUESS, () -> {
                     if (opened.getAndSet(true)) {
                         throw new TidewaterException(
                                 ErrorCode.INTERNAL, "Input %s is a stream, and was scanned twice".formatted(name));

@@ -58,7 +58,7 @@ final class FileSpool implements Engine.Spool {
         Path spilled = file;
         return spilled == null
                 ? new Input.Batches(columns, held)
-                : new Input.Reopened(columns, () -> new Pass(spilled));
+                : new Input.Reopened(columns, () -> new Pass(spilled), rowCount);
     }
 
     @Override

@@ -22,8 +22,12 @@ public sealed interface Input {
     /** A stream, for a statement that names it once. A second scan fails: use {@link Engine#materialize} for that. */
     record Stream(BatchStream stream) implements Input {}
 
-    /** Rows that each scan opens afresh, and that the engine closes. */
-    record Reopened(List<ResultColumn> columns, Supplier<BatchStream> open) implements Input {}
+    /** Rows that each scan opens afresh, and that the engine closes. The estimate guides the order of joins. */
+    record Reopened(List<ResultColumn> columns, Supplier<BatchStream> open, long estimatedRows) implements Input {
+        public Reopened(List<ResultColumn> columns, Supplier<BatchStream> open) {
+            this(columns, open, RowSource.STREAM_ROWS_GUESS);
+        }
+    }
 
     /**
      * Rows of one table from both tiers, matched by field ID. A column that a batch or file lacks is NULL, and narrower

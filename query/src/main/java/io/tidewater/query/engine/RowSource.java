@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedRows for the optimizer
  */
 record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estimatedRows, Supplier<Pieces> open) {
-    private static final long STREAM_ROWS_GUESS = 1_000_000;
+    static final long STREAM_ROWS_GUESS = 1_000_000;
 
     /** One pass over the rows. */
     interface Pieces {
@@ -33,8 +33,8 @@ record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estim
                 });
     }
 
-    static RowSource streaming(List<ResultColumn> columns, Supplier<BatchStream> open) {
-        return new RowSource(columns, null, STREAM_ROWS_GUESS, () -> {
+    static RowSource streaming(List<ResultColumn> columns, long estimatedRows, Supplier<BatchStream> open) {
+        return new RowSource(columns, null, estimatedRows, () -> {
             BatchStream stream = open.get();
             return () -> {
                 ColumnBatch batch = stream.next();

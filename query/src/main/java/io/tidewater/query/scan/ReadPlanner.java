@@ -20,15 +20,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tier and which node reads what. It does no I/O and reads no clock. */
 final class ReadPlanner {
-    /** A writer keeps its files until it has this much more to read than its share. */
+    /** A node takes its usual files until it has this much more to read than its share. */
     private static final long SPARE_BYTES = 512 << 20;
 
-    /** A task's files are all leased from the cache at once. */
     private static final long MAX_TASK_BYTES = 1L << 30;
 
     private static final int MAX_TASK_FILES = 256;
@@ -129,31 +130,29 @@ final class ReadPlanner {
     /**
      * Gives each file to its writer, which has it cached, or else to the query node that rendezvous hashing picks.
      *
-     * @param spread whether the files are read in full, so that a writer with far more than its share should shed some
+     * @param spread whether the files are read in full, so that a node with far more than its share should shed some
      * @param failed nodes to avoid, unless there are no others
      */
     static Map<String, List<DataFile>> assignFiles(
             List<DataFile> files, Map<String, Member> members, boolean spread, Set<String> failed, String self) {
-        List<String> readers = members.values().stream()
+        Set<String> readers = members.values().stream()
                 .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
                 .map(Member::id)
                 .filter(node -> !failed.contains(node))
-                .toList();
+                .collect(Collectors.toSet());
         long shareBytes = files.stream().mapToLong(DataFile::sizeBytes).sum() / Math.max(1, readers.size());
         Map<String, Long> loadBytes = new HashMap<>();
         Map<String, List<DataFile>> byNode = new TreeMap<>();
         for (DataFile file : files) {
-            Member writer = members.get(file.writer());
-            boolean byWriter = isRunning(writer)
-                    && !failed.contains(file.writer())
-                    && (file.level() == 0
-                            || (writer != null
-                                    && writer.roles().contains(Member.Role.QUERY)
-                                    && (!spread
-                                            || loadBytes.getOrDefault(file.writer(), 0L) < shareBytes + SPARE_BYTES)));
+            Predicate<String> hasRoom = node -> !spread || loadBytes.getOrDefault(node, 0L) < shareBytes + SPARE_BYTES;
+            String writer = file.writer();
+            boolean byWriter = file.level() == 0
+                    ? isRunning(members.get(writer)) && !failed.contains(writer)
+                    : readers.contains(writer) && hasRoom.test(writer);
             String node = byWriter
-                    ? file.writer()
+                    ? writer
                     : readers.stream()
+                            .filter(hasRoom)
                             .max(Comparator.comparingLong(reader -> weightOf(reader, file.key())))
                             .orElse(self);
             loadBytes.merge(node, file.sizeBytes(), Long::sum);
@@ -162,13 +161,17 @@ final class ReadPlanner {
         return byNode;
     }
 
-    /** One node's files as tasks. A lookup reads little of each file, so only their number counts. */
-    static List<List<DataFile>> tasksOf(List<DataFile> files, boolean readInFull) {
+    /**
+     * One node's files as tasks. A task leases its files all at once, so they must be a small part of a cache. A lookup
+     * reads little of each file, so then only their number counts.
+     */
+    static List<List<DataFile>> tasksOf(List<DataFile> files, boolean readInFull, long cacheBytes) {
+        long maxBytes = Math.min(MAX_TASK_BYTES, cacheBytes / 8);
         List<List<DataFile>> tasks = new ArrayList<>();
         long bytes = 0;
         for (DataFile file : files) {
             bytes += readInFull ? file.sizeBytes() : 0;
-            if (tasks.isEmpty() || bytes > MAX_TASK_BYTES || tasks.getLast().size() == MAX_TASK_FILES) {
+            if (tasks.isEmpty() || bytes > maxBytes || tasks.getLast().size() == MAX_TASK_FILES) {
                 tasks.add(new ArrayList<>());
                 bytes = readInFull ? file.sizeBytes() : 0;
             }

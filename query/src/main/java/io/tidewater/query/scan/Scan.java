@@ -13,6 +13,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ final class Scan {
     private static final long CATALOG_MILLIS = 1_000;
 
     /** What a node's scans work with. {@code tasks} are those under way. */
-    record Tools(NodeContext node, Cluster cluster, Catalog catalog, Set<RemoteTask> tasks) {}
+    record Tools(NodeContext node, Cluster cluster, Catalog catalog, FileCache cache, Set<RemoteTask> tasks) {}
 
     private final Tools tools;
     private final TableDefinition table;
@@ -196,7 +197,8 @@ final class Scan {
             Queue<DataFile> failedFiles = new ConcurrentLinkedQueue<>();
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 assignFiles(unread, avoided).forEach((node, ofNode) -> {
-                    for (List<DataFile> ofTask : ReadPlanner.tasksOf(ofNode, job.key() == null)) {
+                    for (List<DataFile> ofTask : ReadPlanner.tasksOf(
+                            ofNode, job.key() == null, tools.cache().capacityBytes())) {
                         Task task = taskOf(hotLeft.remove(node), ofTask, fileFilter);
                         threads.execute(() -> {
                             if (!runTask(node, task)) {

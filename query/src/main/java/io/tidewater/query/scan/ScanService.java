@@ -25,7 +25,7 @@ public final class ScanService implements Scans, AutoCloseable {
     public ScanService(
             NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
         this.engine = engine;
-        this.tools = new Scan.Tools(node, cluster, catalog, ConcurrentHashMap.newKeySet());
+        this.tools = new Scan.Tools(node, cluster, catalog, cache, ConcurrentHashMap.newKeySet());
         HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files));

@@ -1,0 +1,210 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.query.engine.DuckEngine;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** A real scan service and engine on real sockets, over a log, a catalog and a controller that a test steers. */
+final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
+    final LoopbackNode network;
+    final DuckEngine engine;
+    final SparseCache cache;
+    final ScanService scans;
+    /** Hot rows and catalog versions that have not been closed. */
+    final AtomicInteger pins = new AtomicInteger();
+
+    /** How many commits this node's catalog is behind. */
+    volatile int catalogLag;
+    /** What the hot tier gives, from the rows that are asked for and not yet durable. */
+    volatile UnaryOperator<PositionRanges> held = ranges -> ranges;
+
+    volatile Consumer<ClusterState> listener;
+
+    private final FakeTable table;
+    private final Supplier<ClusterState> state;
+
+    FakeNode(String id, Path directory, Path store, FakeTable table, Supplier<ClusterState> state) {
+        this.table = table;
+        this.state = state;
+        network = new LoopbackNode(id, directory, Map.of());
+        engine = new DuckEngine(network.context());
+        cache = new SparseCache(store, directory);
+        scans = new ScanService(network.context(), engine, this, this, this, cache);
+    }
+
+    double metric(String name) {
+        return network.context().metrics().all().get(name).value().getAsDouble();
+    }
+
+    @Override
+    public HotRows pin(long tableId, PositionRanges wanted) {
+        PositionRanges covered =
+                held.apply(wanted.minus(ReadPlanner.upTo(table.version(0).boundary())));
+        List<HotBatch> batches = table.rowsIn(covered);
+        pins.incrementAndGet();
+        return new HotRows() {
+            @Override
+            public PositionRanges covered() {
+                return covered;
+            }
+
+            @Override
+            public List<HotBatch> batches() {
+                return batches;
+            }
+
+            @Override
+            public void close() {
+                pins.decrementAndGet();
+            }
+        };
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
+        return pinned(table.version(catalogLag));
+    }
+
+    @Override
+    public CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline) {
+        return cache.storeDown
+                ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down"))
+                : pinned(table.version(0));
+    }
+
+    private CompletableFuture<TableVersion> pinned(FakeTable.Version version) {
+        pins.incrementAndGet();
+        return CompletableFuture.completedFuture(new TableVersion() {
+            @Override
+            public long version() {
+                return 1;
+            }
+
+            @Override
+            public long[] boundary() {
+                return version.boundary();
+            }
+
+            @Override
+            public long retentionFloorMicros() {
+                return version.floorMicros();
+            }
+
+            @Override
+            public Stream<DataFile> files(List<ColumnFilter> filters, long[] after, Deadline deadline) {
+                return version.files().stream();
+            }
+
+            @Override
+            public void close() {
+                pins.decrementAndGet();
+            }
+        });
+    }
+
+    @Override
+    public long[] knownBoundary(long tableId) {
+        return table.version(catalogLag).boundary();
+    }
+
+    @Override
+    public ClusterState state() {
+        return state.get();
+    }
+
+    @Override
+    public void subscribe(Consumer<ClusterState> newListener) {
+        listener = newListener;
+    }
+
+    @Override
+    public void close() {
+        scans.close();
+        engine.close();
+        network.close();
+    }
+
+    @Override
+    public long[] ledPositions(long tableId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void onProgress(LongConsumer unused) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void onVersion(LongConsumer unused) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void sealNow(long tableId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> refresh(Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> createTable(TableDefinition definition, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> alterTable(TableDefinition definition, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void activate(Map<PartitionId, Integer> epochs) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void requestEpochs(Map<PartitionId, Integer> epochs) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void suspect(String nodeId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void reportCaughtUp(boolean caughtUp) {
+        throw new UnsupportedOperationException();
+    }
+}

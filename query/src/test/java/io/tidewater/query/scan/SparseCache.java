@@ -1,0 +1,95 @@
+package io.tidewater.query.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.objects.FileCache;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Holds exactly the bytes that were asked for, and rubbish everywhere else, so that reading a hole cannot go unnoticed. */
+final class SparseCache implements FileCache {
+    final AtomicInteger leases = new AtomicInteger();
+    volatile boolean storeDown;
+
+    private final Path store;
+    private final Path directory;
+    private final Map<String, BitSet> present = new HashMap<>();
+
+    SparseCache(Path store, Path directory) {
+        this.store = store;
+        this.directory = directory;
+    }
+
+    @Override
+    public Lease open(String key, long sizeBytes, Deadline deadline) {
+        return open(key, sizeBytes, List.of(new Piece(0, sizeBytes)), deadline);
+    }
+
+    @Override
+    public synchronized Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
+        BitSet missing = new BitSet();
+        pieces.forEach(piece -> missing.set((int) piece.offset(), (int) (piece.offset() + piece.length())));
+        missing.andNot(present.getOrDefault(key, new BitSet()));
+        if (!missing.isEmpty()) {
+            if (storeDown) {
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down");
+            }
+            fetch(key, missing);
+        }
+        leases.incrementAndGet();
+        return new Lease() {
+            @Override
+            public Path path() {
+                return directory.resolve(key);
+            }
+
+            @Override
+            public long fetchedBytes() {
+                return missing.cardinality();
+            }
+
+            @Override
+            public void close() {
+                leases.decrementAndGet();
+            }
+        };
+    }
+
+    private void fetch(String key, BitSet missing) {
+        try (RandomAccessFile copy = new RandomAccessFile(directory.resolve(key).toFile(), "rw")) {
+            byte[] object = Files.readAllBytes(store.resolve(key));
+            if (!present.containsKey(key)) {
+                byte[] rubbish = new byte[object.length];
+                Arrays.fill(rubbish, (byte) 0xA5);
+                copy.write(rubbish);
+            }
+            for (int from = missing.nextSetBit(0); from >= 0; from = missing.nextSetBit(missing.nextClearBit(from))) {
+                copy.seek(from);
+                copy.write(object, from, missing.nextClearBit(from) - from);
+            }
+            present.computeIfAbsent(key, _ -> new BitSet()).or(missing);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public Path scratchFile() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void adopt(String key, Path file) {
+        throw new UnsupportedOperationException();
+    }
+}
