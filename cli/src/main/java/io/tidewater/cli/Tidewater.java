@@ -31,12 +31,15 @@ import picocli.CommandLine.UnmatchedArgumentException;
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {"0:Done", "1:It failed", "2:A wrong argument or setting", "3:No cluster answers"},
         subcommands = {
+            DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
             SqlCommand.class,
             WatermarksCommand.class,
             WaitCommand.class,
+            Bench.class,
+            ClusterCommand.class,
             NodeCommand.class,
             StoreCommand.class,
             CommandLine.HelpCommand.class

@@ -22,8 +22,6 @@ import picocli.CommandLine.Option;
             "It returns when they serve. The folder remembers the nodes, the ports and the settings."
         })
 final class UpCommand extends Subcommand {
-    private static final int DEFAULT_PORT = 7400;
-
     @Option(
             names = "--dir",
             paramLabel = "D",
@@ -63,7 +61,7 @@ final class UpCommand extends Subcommand {
                         directory,
                         Plan.of(
                                 Objects.requireNonNullElse(nodes, Plan.VOTERS),
-                                Objects.requireNonNullElse(port, DEFAULT_PORT),
+                                Objects.requireNonNullElse(port, Plan.DEFAULT_PORT),
                                 changes)));
         cluster.up(Deadline.afterMillis(timeoutMillis), err()::println);
         ClusterReport.printProcesses(cluster, out());

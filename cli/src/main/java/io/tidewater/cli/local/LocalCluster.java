@@ -52,7 +52,7 @@ public final class LocalCluster {
     /** Records a new cluster, and starts nothing. */
     public static LocalCluster create(Path directory, Plan plan) {
         NodeSize.of(plan);
-        Ports.requireFree(plan.port(), 1 + Plan.PORTS_PER_NODE * plan.nodes(), Deadline.afterMillis(1_000));
+        Ports.requireFree(plan.port(), Plan.portsFor(plan.nodes()), Deadline.afterMillis(1_000));
         ClusterFolder folder = new ClusterFolder(directory);
         folder.locked(() -> {
             if (folder.plan().isPresent()) {

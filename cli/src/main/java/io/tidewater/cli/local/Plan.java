@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
  */
 public record Plan(int format, int nodes, int port, Map<String, String> settings, String accessKey, String secretKey) {
     public static final int VOTERS = 3;
+    public static final int DEFAULT_PORT = 7400;
     static final String HOST = "127.0.0.1";
     static final String BUCKET = "tidewater";
     static final int PORTS_PER_NODE = 4;
@@ -52,7 +53,18 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
 
     /** A plan on ports that are free at this moment. */
     public static Plan onFreePorts(int nodes, Map<String, String> settings) {
-        return of(nodes, Ports.findFree(1 + PORTS_PER_NODE * nodes), settings);
+        return of(nodes, Ports.findFree(portsFor(nodes)), settings);
+    }
+
+    /** A plan from this port on or, if one of those is taken, on any free ports. */
+    public static Plan preferring(int port, int nodes) {
+        return Ports.firstBusy(port, portsFor(nodes)).isEmpty()
+                ? of(nodes, port, Map.of())
+                : onFreePorts(nodes, Map.of());
+    }
+
+    static int portsFor(int nodes) {
+        return 1 + PORTS_PER_NODE * nodes;
     }
 
     public Plan with(int nodeCount, Map<String, String> newSettings) {

@@ -34,7 +34,7 @@ final class Ports {
         }
     }
 
-    private static OptionalInt firstBusy(int first, int count) {
+    static OptionalInt firstBusy(int first, int count) {
         return IntStream.range(first, first + count).filter(Ports::isBusy).findFirst();
     }
 

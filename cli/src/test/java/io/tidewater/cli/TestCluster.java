@@ -1,0 +1,114 @@
+package io.tidewater.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.Http;
+import io.tidewater.cli.local.LocalCluster;
+import io.tidewater.cli.local.Plan;
+import io.tidewater.cli.local.Roster;
+import io.tidewater.core.Deadline;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A store and nodes as real processes on free ports, run from the test's class path. Closing it kills them. */
+public final class TestCluster implements AutoCloseable {
+    private static final long TIMEOUT_MILLIS = 120_000;
+
+    /** What a run of the {@code tidewater} command gave. */
+    public record Result(int exitCode, String out, String err) {}
+
+    private final LocalCluster processes;
+    private final Thread reaper;
+
+    private TestCluster(LocalCluster processes) {
+        this.processes = processes;
+        // The processes are daemons, and would outlive a test run that is cut short.
+        this.reaper = new Thread(() -> processes.kill(processes.names()));
+        Runtime.getRuntime().addShutdownHook(reaper);
+    }
+
+    /** Returns when every node serves. */
+    public static TestCluster start(Path directory, int nodes, Map<String, String> settings) {
+        TestCluster cluster = new TestCluster(LocalCluster.create(directory, Plan.onFreePorts(nodes, settings)));
+        try {
+            cluster.up();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Runs the command in this JVM. */
+    public static Result run(String... arguments) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int exitCode = Tidewater.run(new PrintWriter(out), new PrintWriter(err), arguments);
+        return new Result(exitCode, out.toString(), err.toString());
+    }
+
+    /** To kill, pause, stop or wipe a process. */
+    public LocalCluster processes() {
+        return processes;
+    }
+
+    /** Starts whichever processes are not running, and waits until all serve. */
+    public void up() {
+        processes.up(Deadline.afterMillis(TIMEOUT_MILLIS), _ -> {});
+    }
+
+    /** Runs the command against this cluster. */
+    public Result command(String... arguments) {
+        return run(Stream.concat(
+                        Arrays.stream(arguments),
+                        Stream.of("--dir", processes.directory().toString()))
+                .toArray(String[]::new));
+    }
+
+    /** Through any node that serves. */
+    public Api api() {
+        return ClusterOptions.apiOf(processes, null, TIMEOUT_MILLIS);
+    }
+
+    public Api api(String nodeId) {
+        return new Api(List.of(processes.urlOf(nodeId)), api().key(), TIMEOUT_MILLIS);
+    }
+
+    public JsonNode sql(String sql, String... afterTokens) throws IOException {
+        ObjectNode request = Api.object().put("sql", sql);
+        Arrays.stream(afterTokens).forEach(request.putArray("after")::add);
+        return api().post("/v1/sql", request);
+    }
+
+    /** For the Java client. */
+    public List<String> nativeAddresses() {
+        return processes.roster().nodes().stream()
+                .map(Roster.NodeEntry::nativeAddress)
+                .toList();
+    }
+
+    public void setStoreFaults(String json) throws IOException {
+        var reply = Http.send(
+                HttpRequest.newBuilder(processes.urlOf(LocalCluster.STORE).resolve("/_faults"))
+                        .PUT(HttpRequest.BodyPublishers.ofString(json)),
+                HttpResponse.BodyHandlers.ofString());
+        if (reply.statusCode() != 200) {
+            throw new IOException(reply.body());
+        }
+    }
+
+    @Override
+    public void close() {
+        processes.kill(processes.names());
+        Runtime.getRuntime().removeShutdownHook(reaper);
+    }
+}
