@@ -37,6 +37,7 @@ final class SqlShell {
         this.err = err;
     }
 
+    @SuppressWarnings("SystemConsoleNull") // JDK 25 again gives null when there is no terminal.
     static boolean isInteractive() {
         Console console = System.console();
         return console != null && console.isTerminal();

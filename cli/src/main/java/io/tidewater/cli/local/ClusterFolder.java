@@ -34,8 +34,12 @@ record ClusterFolder(Path root) {
         return root.resolve(name);
     }
 
+    Path logs() {
+return root.resolve("logs");
+}
+
     Path logOf(String name) {
-        return root.resolve("logs/" + name + ".log");
+        return logs().resolve(name + ".log");
     }
 
     Path temporaryOf(String name) {

@@ -137,7 +137,7 @@ public final class LocalCluster {
                     .collect(Collectors.joining());
             if (deadline.hasPassed()) {
                 throw new LaunchException("The cluster does not serve yet, and is left running. See %s.%s"
-                        .formatted(folder.logOf(STORE).getParent(), reasons));
+                        .formatted(folder.logs(), reasons));
             }
             progress.accept("Still waiting for:" + reasons);
         }

@@ -40,7 +40,7 @@ final class Processes {
         Files.createDirectories(temporary);
         Files.createDirectories(folder.stateOf(name));
         Path log = folder.logOf(name);
-        Files.createDirectories(log.getParent());
+        Files.createDirectories(folder.logs());
 
         List<String> command = new ArrayList<>();
         // Both become the JVM, under the same pid, and keep it from ending with the terminal.
@@ -57,7 +57,7 @@ final class Processes {
         command.addAll(arguments);
 
         ProcessBuilder builder = new ProcessBuilder(command)
-                .directory(log.getParent().toFile())
+                .directory(folder.logs().toFile())
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(log.toFile()))
                 .redirectErrorStream(true);

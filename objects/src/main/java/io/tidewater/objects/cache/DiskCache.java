@@ -159,6 +159,11 @@ public final class DiskCache implements FileCache, AutoCloseable {
     }
 
     @Override
+    public long capacityBytes() {
+        return shared.space().maxBytes();
+    }
+
+    @Override
     public void forget(String key, long sizeBytes) {
         shared.space().forget(key, sizeBytes);
     }

@@ -59,7 +59,9 @@ final class S3Calls implements AutoCloseable {
                 // Over HTTP the signature covers a body, and over HTTPS the connection does.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .serviceConfiguration(service -> service.expectContinueEnabled(false))
+                // Chunked signing copies every byte to a new array. A second pass over a cached file costs no more.
+                .serviceConfiguration(
+                        service -> service.expectContinueEnabled(false).chunkedEncodingEnabled(false))
                 .overrideConfiguration(overrides -> overrides
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         // A conditional PUT that the SDK repeats gets 412 from its own first attempt.
