@@ -35,8 +35,8 @@ record ClusterFolder(Path root) {
     }
 
     Path logs() {
-return root.resolve("logs");
-}
+        return root.resolve("logs");
+    }
 
     Path logOf(String name) {
         return logs().resolve(name + ".log");
