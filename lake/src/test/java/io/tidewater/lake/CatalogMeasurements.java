@@ -164,6 +164,7 @@ public final class CatalogMeasurements {
     private static void durable(Path directory, int seconds, String gap) {
         try (LakeCluster cluster = new LakeCluster(directory, 3, Tables.readings(30), "seal.min_gap", gap);
                 Tasks writers = new Tasks()) {
+            cluster.awaitDurable();
             // Log-normal, with 50 ms at the median and 200 ms at the 99th percentile.
             delay(
                     cluster.store,

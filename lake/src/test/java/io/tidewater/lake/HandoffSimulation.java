@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
-import io.tidewater.lake.commit.Retired;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
@@ -301,7 +300,7 @@ final class HandoffSimulation {
                 continue;
             }
             if (Garbage.isCondemned(key, office.base) || bug == Bug.DELETE_WITHOUT_CONDEMNING) {
-                office.garbage.add(List.of(Retired.of(key)), office.base.version());
+                office.garbage.addFound(key, office.base);
             } else if (random.nextInt(8) == 0) {
                 submit(office, new Change.Condemn(Keys.version(key) + 1));
             }

@@ -88,6 +88,10 @@ public final class Keys {
         return VERSIONED.matcher(key).matches();
     }
 
+    public static boolean isDataFile(String key) {
+        return key.endsWith(PARQUET);
+    }
+
     public static boolean belongsToOneCommit(String key) {
         return key.contains("/metadata/");
     }

@@ -21,6 +21,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.util.ByteBuffers;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Iceberg v2 manifests, to and from bytes. */
 public final class ManifestCodec {
+    /** At Iceberg's default level, 9, compression takes most of the time that a manifest does. */
+    private static final Map<String, String> FAST_DEFLATE = Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
+
     private ManifestCodec() {}
 
     /** {@code locate} gives a key's location. */
@@ -37,7 +41,7 @@ public final class ManifestCodec {
         PartitionData partition = new PartitionData(spec.partitionType());
         DataFiles.Builder builder = DataFiles.builder(spec);
         InMemoryOutputFile out = new InMemoryOutputFile("manifest.avro");
-        try (var writer = ManifestFiles.write(2, spec, out, version)) {
+        try (var writer = ManifestFiles.write(2, spec, out, version, FAST_DEFLATE)) {
             for (FileEntry entry : entries) {
                 builder.withPath(locate.apply(entry.key()))
                         .withFormat(FileFormat.PARQUET)

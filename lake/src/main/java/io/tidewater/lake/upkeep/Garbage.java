@@ -31,7 +31,7 @@ public final class Garbage {
         }
 
         boolean overlaps(Versions other) {
-            return first <= other.last && other.first <= last;
+            return Math.max(first, other.first) <= Math.min(last, other.last);
         }
     }
 
@@ -66,6 +66,12 @@ public final class Garbage {
                 objects.merge(object.key(), new Versions(object.firstVersion(), version - 1), Versions::intersect);
             }
         }
+    }
+
+    /** Adds a condemned object that was found in the store, and that this version does not name. */
+    public void addFound(String key, Root root) {
+        // Versions since the last change of files lack it too. Otherwise a quiet table's stable snapshot would keep it.
+        add(List.of(Retired.of(key)), Keys.isDataFile(key) ? root.snapshot().filesVersion() : root.version());
     }
 
     public synchronized boolean contains(String key) {

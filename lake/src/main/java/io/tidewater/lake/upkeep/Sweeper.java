@@ -6,14 +6,12 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.commit.Retired;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Loop;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -104,7 +102,7 @@ final class Sweeper implements AutoCloseable {
                             continue;
                         }
                         if (Garbage.isCondemned(key, root)) {
-                            garbage.add(List.of(Retired.of(key)), root.version());
+                            garbage.addFound(key, root);
                         } else if (unnamed.size() < MAX_SUSPECTS) {
                             unnamed.add(key);
                         }

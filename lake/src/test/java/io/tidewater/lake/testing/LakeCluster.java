@@ -219,19 +219,28 @@ public final class LakeCluster implements AutoCloseable {
 
     /** Waits until the store holds nothing that the current version does not need. */
     public void awaitNoGarbage() {
-        await("all garbage is gone", () -> {
-            try (TableVersion version = pinCurrent(nodes.keySet().iterator().next())) {
-                Root root = ((PinnedVersion) version).root();
-                Set<String> needed = new HashSet<>(root.metadataKeys());
-                files(version).forEach(file -> needed.add(file.key()));
-                needed.add(Keys.pointer(Tables.ID));
-                // The stable snapshot has the same data files, and metadata of its own.
-                long stable = root.kept().getLast().version();
-                return store.keys(Keys.table(Tables.ID)).stream()
-                        .allMatch(key -> needed.contains(key)
-                                || (stable < root.version() && !key.contains("/data/") && Keys.version(key) <= stable));
-            }
-        });
+        Deadline deadline = deadline();
+        for (List<String> garbage = garbage(); !garbage.isEmpty(); garbage = garbage()) {
+            assertThat(deadline.hasPassed())
+                    .as("gave up waiting for %s to go", garbage)
+                    .isFalse();
+            Tasks.backOff(4);
+        }
+    }
+
+    private List<String> garbage() {
+        try (TableVersion version = pinCurrent(nodes.keySet().iterator().next())) {
+            Root root = ((PinnedVersion) version).root();
+            Set<String> needed = new HashSet<>(root.metadataKeys());
+            files(version).forEach(file -> needed.add(file.key()));
+            needed.add(Keys.pointer(Tables.ID));
+            // The stable snapshot has the same data files, and metadata of its own.
+            long stable = root.kept().getLast().version();
+            return store.keys(Keys.table(Tables.ID)).stream()
+                    .filter(key -> !needed.contains(key))
+                    .filter(key -> stable == root.version() || key.contains("/data/") || Keys.version(key) > stable)
+                    .toList();
+        }
     }
 
     public static void assertSameRows(List<Row> actual, List<Row> expected) {
