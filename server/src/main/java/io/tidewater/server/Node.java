@@ -1,37 +1,209 @@
 package io.tidewater.server;
 
+import io.tidewater.control.ControlPart;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Network;
+import io.tidewater.lake.LakePart;
+import io.tidewater.log.LogPart;
+import io.tidewater.objects.ObjectsPart;
+import io.tidewater.query.QueryPart;
+import io.tidewater.query.engine.EnginePart;
 import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.binary.NativeEndpoints;
+import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.IcebergEndpoints;
+import io.tidewater.server.http.OperatorEndpoints;
+import io.tidewater.server.http.SqlEndpoint;
+import io.tidewater.server.http.StageEndpoints;
+import io.tidewater.server.http.WriteEndpoints;
+import io.tidewater.server.observe.ClusterTables;
+import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Tables;
+import io.tidewater.server.service.Services;
+import io.tidewater.server.service.Workers;
+import io.tidewater.server.stage.StageSources;
+import io.tidewater.server.stage.Stages;
+import io.tidewater.server.write.WriteGateway;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.node.SocketPeers;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.SystemTable;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node: its parts, wired together and put behind its ports. */
 public final class Node implements AutoCloseable {
     /** Every setting that a node knows. */
-    public static final List<Setting<?>> SETTINGS = NodeSettings.ALL;
+    public static final List<Setting<?>> SETTINGS = Stream.of(
+                    NodeSettings.ALL,
+                    ControlPart.SETTINGS,
+                    LogPart.SETTINGS,
+                    ObjectsPart.SETTINGS,
+                    LakePart.SETTINGS,
+                    EnginePart.SETTINGS,
+                    QueryPart.SETTINGS)
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
 
-    private final Network network;
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final long HANDOVER_MILLIS = 10_000;
 
-    private Node(Settings settings) {
+    /** What to close, last started first. */
+    private final ArrayDeque<AutoCloseable> started;
+
+    private final ControlPart control;
+    private final LogPart log;
+
+    private Node(Settings settings, UnaryOperator<Catalog> catalogForQueries, ArrayDeque<AutoCloseable> started) {
+        this.started = started;
         NodeSettings own = new NodeSettings(settings);
-        network = new Network("http", 1);
-        HttpRoutes routes =
-                new HttpRoutes(new Gatekeeper(settings.get(NodeSettings.SECRET), settings.get(NodeSettings.ADMIN_KEY)));
-        routes.listen(network, own.httpAddress(), own.memoryBytes() / 16);
+        Member self = own.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
+        Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
+                .path();
+        String secret = settings.get(NodeSettings.SECRET);
+        Gatekeeper gatekeeper = new Gatekeeper(secret, settings.get(NodeSettings.ADMIN_KEY));
+
+        // Clients' sockets have threads of their own, so that thousands of them cannot delay replies between nodes.
+        Network inbound = own(new Network("native", Math.ceilDiv(own.cores(), 4)));
+        Network outbound = own(new Network("peers", 1));
+        Network web = own(new Network("http", Math.ceilDiv(own.cores(), 8)));
+        Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(gatekeeper::admit);
+        SocketPeers peers = own(new SocketPeers(self.id(), secret.isEmpty() ? null : secret, outbound, dispatcher));
+        NodeContext context = new NodeContext(
+                self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
+        HttpRoutes routes = new HttpRoutes(gatekeeper);
+        inbound.listen(own.nativeAddress(), dispatcher::attach);
+        routes.listen(web, own.httpAddress(), own.memoryBytes() / 16);
+
+        // The parts need one another in a circle, which these close once the later ones exist.
+        CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();
+        CompletableFuture<Stages> laterStages = new CompletableFuture<>();
+        CompletableFuture<WriteGateway> laterWrites = new CompletableFuture<>();
+
+        ObjectsPart objects = own(ObjectsPart.start(context));
+        ObjectStore store = objects.store();
+        control = own(
+                ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
+        Cluster cluster = control.cluster();
+        log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
+        EnginePart engine = own(EnginePart.start(context, objects.cache()));
+        LakePart lake = own(LakePart.start(
+                context, cluster, store, objects.cache(), log.sealSource(), log.hotTier(), engine.parquetFiles()));
+        durableTables.complete(lake.durableTables());
+
+        NodeReports reports = new NodeReports(context, cluster);
+        List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
+        systemTables.addAll(lake.systemTables());
+        RowWriter inserts =
+                (tableId, batch, level, deadline) -> laterWrites.join().write(tableId, batch, level, deadline);
+        QueryPart query = own(QueryPart.start(
+                context,
+                engine,
+                cluster,
+                log.hotTier(),
+                catalogForQueries.apply(lake.catalog()),
+                store,
+                objects.cache(),
+                laterStages::join,
+                inserts,
+                systemTables));
+
+        ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("stages").daemon().factory(), (_, _) -> {});
+        timer.setRemoveOnCancelPolicy(true);
+        started.push(timer::shutdownNow);
+        Tables tables = new Tables(cluster);
+        LeaderRouter router = new LeaderRouter(cluster, timer);
+        StageSources sources =
+                new StageSources(log.logs(), log.hotTier(), lake.catalog(), query.derivedStages(), store::isKnownDown);
+        Stages stages = new Stages(context, cluster, tables, router, sources, timer);
+        laterStages.complete(stages);
+        WriteGateway writes = new WriteGateway(context, cluster, log.logs(), lake.catalog(), router, stages);
+        laterWrites.complete(writes);
+
+        Services services = new Services(cluster, tables, writes, stages, query.sql(), own(new Workers(own.cores())));
+        new NativeEndpoints(services, reports, dispatcher);
+        new WriteEndpoints(services, routes);
+        new SqlEndpoint(services, routes);
+        new StageEndpoints(services, routes);
+        new IcebergEndpoints(services, lake, routes);
+        new OperatorEndpoints(self, control, context.metrics(), routes);
+        ConsolePages.addTo(routes);
+        routes.markComplete();
+        LOG.info(
+                "Node {} listens on http://{} and, for native clients, on {}",
+                self.id(),
+                self.httpAddress(),
+                self.nativeAddress());
     }
 
     /** Starts a node without waiting for any other. An IllegalArgumentException names a bad setting. */
     public static Node start(Map<String, String> values) {
-        Settings settings = new Settings(values);
-        settings.verify(SETTINGS);
-        return new Node(settings);
+        return start(values, UnaryOperator.identity());
     }
 
+    /** Lets a test stand between the catalog and the queries, to delay its news or to break the handoff. */
+    static Node start(Map<String, String> values, UnaryOperator<Catalog> catalogForQueries) {
+        Settings settings = new Settings(values);
+        settings.verify(SETTINGS);
+        ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
+        try {
+            return new Node(settings, catalogForQueries, started);
+        } catch (RuntimeException e) {
+            closeAll(started);
+            throw e;
+        }
+    }
+
+    /** Completes if the node can no longer be trusted with rows, as after a failed fsync. The process should then end. */
+    public CompletableFuture<Throwable> whenFailed() {
+        return log.whenFailed();
+    }
+
+    /** A planned stop: it hands its partitions over and replicates what it has accepted. */
     @Override
     public void close() {
-        network.close();
+        control.leave(Deadline.afterMillis(HANDOVER_MILLIS));
+        if (!log.drain(Deadline.afterMillis(HANDOVER_MILLIS))) {
+            LOG.warn("Stopping with accepted rows that no other node has confirmed");
+        }
+        closeAll(started);
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        started.push(part);
+        return part;
+    }
+
+    private static void closeAll(ArrayDeque<AutoCloseable> started) {
+        for (AutoCloseable part = started.poll(); part != null; part = started.poll()) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.warn("A part of the node did not stop cleanly", e);
+            }
+        }
     }
 }

@@ -14,7 +14,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.BaseFixedWidthVector;
@@ -40,11 +39,7 @@ final class ArrowResult {
         QueryPage.Head head = result.head();
         Schema schema = new Schema(
                 head.columns().stream().map(ArrowResult::field).toList(),
-                Map.of(
-                        "tidewater.cut",
-                        head.cut().toString(),
-                        "tidewater.behind",
-                        JsonResult.textOf(head.behind())));
+                Map.of("tidewater.cut", head.cut().toString(), "tidewater.behind", JsonResult.textOf(head.behind())));
         try (BufferAllocator allocator = new RootAllocator();
                 VectorSchemaRoot root = VectorSchemaRoot.create(schema, allocator)) {
             // It is not closed on failure, because closing would mark the end of a stream that is not whole.

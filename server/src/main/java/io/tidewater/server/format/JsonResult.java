@@ -11,9 +11,9 @@ import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.io.StringWriter;
 
 /** Writes a query's result as one JSON object. Numbers keep every digit. */
 public final class JsonResult {
@@ -52,12 +52,12 @@ public final class JsonResult {
     public static void writeLaggards(JsonGenerator json, List<Laggard> laggards) throws IOException {
         json.writeStartArray();
         for (Laggard laggard : laggards) {
-        json.writeStartObject();
-        json.writeStringField("table", laggard.table());
-        json.writeNumberField("partition", laggard.partition());
-        json.writeNumberField("lag_ms", laggard.lagMillis());
-        json.writeStringField("reason", laggard.reason());
-        json.writeEndObject();
+            json.writeStartObject();
+            json.writeStringField("table", laggard.table());
+            json.writeNumberField("partition", laggard.partition());
+            json.writeNumberField("lag_ms", laggard.lagMillis());
+            json.writeStringField("reason", laggard.reason());
+            json.writeEndObject();
         }
         json.writeEndArray();
     }

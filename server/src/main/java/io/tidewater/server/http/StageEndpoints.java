@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.server.format.JsonResult;
 import io.tidewater.server.service.Services;
@@ -187,7 +186,7 @@ public final class StageEndpoints {
             json.writeEndObject();
         }
         json.writeFieldName("behind");
-JsonResult.writeLaggards(json, stage.behind());
+        JsonResult.writeLaggards(json, stage.behind());
     }
 
     private static void writePosition(JsonGenerator json, long position) throws IOException {

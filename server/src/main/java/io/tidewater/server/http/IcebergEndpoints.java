@@ -1,0 +1,118 @@
+package io.tidewater.server.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.LakePart;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** The reading half of Iceberg's REST catalog, with one namespace. Readers bring their own keys for the store. */
+public final class IcebergEndpoints {
+    private static final String NAMESPACE = "default";
+    private static final String PREFIX = "/iceberg/v1";
+    private static final long TIMEOUT_MILLIS = 30_000;
+
+    private final Services services;
+    private final LakePart lake;
+
+    public IcebergEndpoints(Services services, LakePart lake, HttpRoutes routes) {
+        this.services = services;
+        this.lake = lake;
+        add(routes, "/config", (_, _) -> config());
+        add(routes, "/namespaces", (exchange, _) -> namespaces(exchange));
+        add(routes, "/namespaces/*", (_, _) -> namespace());
+        add(routes, "/namespaces/*/tables", (exchange, _) -> tables(exchange));
+        add(routes, "/namespaces/*/tables/*", (exchange, names) -> table(exchange, names.getLast()));
+    }
+
+    private static void add(HttpRoutes routes, String path, BiFunction<Exchange, List<String>, ObjectNode> answer) {
+        routes.add("GET", PREFIX + path, (exchange, names) -> {
+            if (!names.isEmpty() && !names.getFirst().equals(NAMESPACE)) {
+                fail(exchange, 404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE);
+                return;
+            }
+            try {
+                Json.send(exchange, exchange.method().equals("HEAD") ? 204 : 200, answer.apply(exchange, names));
+            } catch (RuntimeException e) {
+                Problem problem = TidewaterException.from(e).problem();
+                String type = problem.code() == ErrorCode.NOT_FOUND
+                        ? "NoSuchTableException"
+                        : problem.code().name();
+                fail(exchange, problem.code().httpStatus(), type, problem.message());
+            }
+        });
+    }
+
+    /** Naming the endpoints tells clients that nothing can be changed here. */
+    private static ObjectNode config() {
+        ObjectNode config = Json.object();
+        config.putObject("defaults");
+        config.putObject("overrides");
+        ArrayNode endpoints = config.putArray("endpoints");
+        for (String path : List.of("", "/{namespace}", "/{namespace}/tables", "/{namespace}/tables/{table}")) {
+            endpoints.add("GET /v1/{prefix}/namespaces" + path);
+            if (path.endsWith("}")) {
+                endpoints.add("HEAD /v1/{prefix}/namespaces" + path);
+            }
+        }
+        return config;
+    }
+
+    private static ObjectNode namespaces(Exchange exchange) {
+        ObjectNode body = Json.object();
+        ArrayNode namespaces = body.putArray("namespaces");
+        if (exchange.queryParameters().getOrDefault("parent", List.of()).stream()
+                .allMatch(String::isEmpty)) {
+            namespaces.addArray().add(NAMESPACE);
+        }
+        return body;
+    }
+
+    private static ObjectNode namespace() {
+        ObjectNode body = Json.object();
+        body.putArray("namespace").add(NAMESPACE);
+        body.putObject("properties");
+        return body;
+    }
+
+    private ObjectNode tables(Exchange exchange) {
+        ObjectNode body = Json.object();
+        ArrayNode identifiers = body.putArray("identifiers");
+        services.cluster().state().tables().values().stream()
+                .map(table -> table.definition().name())
+                .filter(name -> exchange.access().allows(Access.Right.READ, name))
+                .sorted()
+                .forEach(name -> identifiers
+                        .addObject()
+                        .put("name", name)
+                        .putArray("namespace")
+                        .add(NAMESPACE));
+        return body;
+    }
+
+    private ObjectNode table(Exchange exchange, String name) {
+        Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
+        TableDefinition table = services.tables().byName(name, deadline).join().definition();
+        exchange.access().require(Access.Right.READ, table.name());
+        LakePart.Metadata metadata = lake.metadata(table.id(), deadline);
+        ObjectNode body = Json.object()
+                .put("metadata-location", metadata.location())
+                .putRawValue("metadata", new RawValue(metadata.json()));
+        body.putObject("config");
+        return body;
+    }
+
+    private static void fail(Exchange exchange, int status, String type, String message) {
+        ObjectNode body = Json.object();
+        body.putObject("error").put("message", message).put("type", type).put("code", status);
+        Json.send(exchange, status, body);
+    }
+}

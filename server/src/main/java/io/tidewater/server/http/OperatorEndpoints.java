@@ -1,0 +1,97 @@
+package io.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.control.ControlPart;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.server.observe.PrometheusText;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.sql.Access;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Health, metrics, and an operator's commands to the controller. */
+public final class OperatorEndpoints {
+    /** A command that can lose rows runs only once its caller has confirmed the risk. */
+    private record Action(
+            String risk, boolean canLoseRows, BiFunction<Arguments, Deadline, CompletableFuture<Void>> run) {}
+
+    private final Member self;
+    private final ControlPart control;
+    private final Map<String, Action> actions;
+
+    public OperatorEndpoints(Member self, ControlPart control, Metrics metrics, HttpRoutes routes) {
+        this.self = self;
+        this.control = control;
+        this.actions = new TreeMap<>(Map.of(
+                "drain",
+                        new Action(
+                                ControlPart.DRAIN_RISK,
+                                false,
+                                (given, deadline) -> control.drain(given.text("node"), deadline)),
+                "undrain",
+                        new Action(
+                                ControlPart.DRAIN_RISK,
+                                false,
+                                (given, deadline) -> control.undrain(given.text("node"), deadline)),
+                "remove",
+                        new Action(
+                                ControlPart.REMOVE_RISK,
+                                false,
+                                (given, deadline) -> control.remove(given.text("node"), deadline)),
+                "declare-gone",
+                        new Action(
+                                ControlPart.DECLARE_GONE_RISK,
+                                true,
+                                (given, deadline) -> control.declareGone(given.text("node"), deadline)),
+                "discard-logs",
+                        new Action(
+                                ControlPart.DISCARD_LOGS_RISK, true, (_, deadline) -> control.discardLogs(deadline))));
+        routes.addOpen("/health", (exchange, _) -> health(exchange));
+        routes.add(
+                "GET",
+                "/metrics",
+                (exchange, _) -> exchange.send(
+                        200,
+                        PrometheusText.CONTENT_TYPE,
+                        PrometheusText.of(metrics).getBytes(UTF_8)));
+        routes.add("POST", "/v1/cluster/*", this::act);
+    }
+
+    /** A node that has registered serves its partitions even while the controller has no quorum. */
+    private void health(Exchange exchange) {
+        ControlPart.Description description = control.describe();
+        boolean serving = description.incarnation() > 0;
+        ObjectNode body = Json.object()
+                .put("status", serving ? "serving" : "starting")
+                .put("node", self.id())
+                .put("native", self.nativeAddress())
+                .put("controller", description.leader())
+                .put("waiting_for", description.waitingFor())
+                .put("voting_waits_for", description.votingTrouble());
+        Json.send(exchange, serving ? 200 : 503, body);
+    }
+
+    private void act(Exchange exchange, List<String> names) throws IOException {
+        exchange.access().require(Access.Right.ADMIN, "");
+        Action action = actions.get(names.getFirst());
+        if (action == null) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "The cluster's commands are " + String.join(", ", actions.keySet()));
+        }
+        Arguments arguments = Arguments.ofBody(exchange, "node", "confirm");
+        if (action.canLoseRows() && !arguments.flag("confirm")) {
+            throw Arguments.invalid(action.risk() + " Confirm to go ahead.");
+        }
+        action.run().apply(arguments, arguments.deadline()).join();
+        Json.send(exchange, 200, Json.object().put("done", true).put("risk", action.risk()));
+    }
+}

@@ -1,0 +1,322 @@
+package io.tidewater.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Position;
+import io.tidewater.server.InProcessCluster.Answer;
+import io.tidewater.server.http.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpApiTest {
+    private static final AtomicInteger TABLES = new AtomicInteger();
+    private static InProcessCluster cluster;
+
+    private final String table = "t" + TABLES.incrementAndGet();
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createTable() {
+        cluster.sql(0, "CREATE TABLE " + table + " (id BIGINT NOT NULL, note TEXT) WITH (partitions = 4)");
+    }
+
+    @Test
+    void aWritePassesEveryStageAndAnyNodeAnswersForIt() {
+        cluster.sql(
+                1, "CREATE MATERIALIZED VIEW %s_n AS SELECT id, count(*) AS n FROM %<s GROUP BY id".formatted(table));
+        cluster.sql(2, "CREATE SEARCH INDEX %s_text ON %<s (note)".formatted(table));
+
+        JsonNode ack = cluster.write(
+                        1,
+                        table,
+                        "producer=p&sequence=0&level=accepted",
+                        "{\"id\":1,\"note\":\"Oil leak\"}\n{\"id\":1}")
+                .ok();
+
+        String token = ack.get("token").asText();
+        assertThat(ack.get("rows").asInt()).isEqualTo(2);
+        assertThat(Position.index(ack.get("position").asLong())).isEqualTo(2);
+        assertThat(rows(2, Map.of("sql", "SELECT n FROM " + table + "_n", "after", List.of(token))))
+                .isEqualTo("[[2]]");
+        assertThat(rows(
+                        0,
+                        Map.of(
+                                "sql",
+                                "SELECT id FROM " + table + " WHERE matches(note, $1)",
+                                "params",
+                                List.of("oil"))))
+                .isEqualTo("[[1]]");
+        for (String stage : List.of(
+                "accepted", "replicated", "queryable", "durable", "view:" + table + "_n", "index:" + table + "_text")) {
+            assertThat(cluster.post(2, "/v1/wait", Map.of("tokens", List.of(token), "stage", stage))
+                            .ok()
+                            .get("reached")
+                            .asBoolean())
+                    .isTrue();
+            InProcessCluster.eventually(() -> watermark(stage).get("token").isTextual());
+            assertThat(watermark(stage)
+                            .get("positions")
+                            .get(ack.get("partition").asInt())
+                            .asLong())
+                    .isEqualTo(ack.get("position").asLong());
+            assertThat(rows(
+                            1,
+                            Map.of(
+                                    "sql",
+                                    "SELECT count(*) FROM " + table,
+                                    "at",
+                                    List.of(watermark(stage).get("token").asText()))))
+                    .isEqualTo("[[2]]");
+        }
+    }
+
+    @Test
+    void retriesAreRecognisedAndOtherUsesOfASequenceAreRefused() {
+        JsonNode first =
+                cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1}").ok();
+        JsonNode retry = cluster.write(1, table, "producer=p&sequence=0&level=durable", "{ \"ID\": 1, \"note\": null }")
+                .ok();
+
+        assertThat(retry.get("duplicate").asBoolean()).isTrue();
+        assertThat(retry.get("level").asText()).isEqualTo("durable");
+        assertThat(retry.get("position")).isEqualTo(first.get("position"));
+        cluster.write(2, table, "producer=p&sequence=0", "{\"id\":2}").error(409, "SEQUENCE_REUSED");
+        assertThat(cluster.write(2, table, "producer=p&sequence=5", "{\"id\":2}")
+                        .error(409, "SEQUENCE_GAP")
+                        .get("next_sequence")
+                        .asInt())
+                .isEqualTo(1);
+        for (int sequence = 1; sequence <= 40; sequence++) {
+            cluster.write(sequence % 3, table, "producer=p&sequence=" + sequence, "{\"id\":1}")
+                    .ok();
+        }
+        JsonNode tooOld =
+                cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1}").error(409, "ALREADY_WRITTEN");
+        assertThat(tooOld.get("next_sequence").asInt()).isEqualTo(41);
+        assertThat(rows(
+                        1,
+                        Map.of(
+                                "sql",
+                                "SELECT count(*) FROM " + table,
+                                "after",
+                                List.of(tooOld.get("token").asText()))))
+                .isEqualTo("[[41]]");
+    }
+
+    @Test
+    void aStatusCallFencesWhatIsNotWritten() {
+        cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1}").ok();
+        String path = "/v1/tables/" + table + "/status";
+
+        assertThat(cluster.post(1, path, Map.of("producer", "p", "sequence", 0))
+                        .ok()
+                        .get("state")
+                        .asText())
+                .isEqualTo("written");
+        for (int node = 0; node < InProcessCluster.NODES; node++) {
+            assertThat(cluster.post(node, path, Map.of("producer", "p", "sequence", 1, "generation", 0))
+                            .ok()
+                            .toString())
+                    .isEqualTo("{\"state\":\"not_written\",\"next_sequence\":1,\"generation\":1}");
+        }
+        JsonNode late =
+                cluster.write(2, table, "producer=p&sequence=1", "{\"id\":2}").error(409, "FENCED");
+        assertThat(late.get("generation").asInt()).isEqualTo(1);
+        assertThat(late.get("outcome").asText()).isEqualTo("not_written");
+        cluster.write(2, table, "producer=p&sequence=1&generation=1", "{\"id\":3}")
+                .ok();
+        assertThat(rows(0, Map.of("sql", "SELECT id FROM " + table + " ORDER BY id")))
+                .isEqualTo("[[1],[3]]");
+    }
+
+    @Test
+    void badInputNamesItsCauseAndWritesNothing() {
+        assertRefused(
+                cluster.write(0, table, "", "{\"id\":1}\n{\"id\":\"x\"}"), 400, "INVALID_ROW", "Row 2, column id");
+        assertRefused(
+                cluster.write(0, table, "", "{\"id\":1}\n{\"note\":\"x\"}"), 400, "INVALID_ROW", "Row 2, column id");
+        assertRefused(cluster.write(0, table, "", "{\"id\":1,\"colour\":2}"), 400, "INVALID_ROW", "colour");
+        assertRefused(cluster.write(0, table, "levle=durable", "{\"id\":1}"), 400, "INVALID_REQUEST", "levle");
+        assertRefused(cluster.write(0, table, "producer=p", "{\"id\":1}"), 400, "INVALID_REQUEST", "sequence");
+        assertRefused(cluster.write(0, "missing", "", "{\"id\":1}"), 404, "NOT_FOUND", "missing");
+        assertRefused(
+                cluster.write(0, table, "", "{\"id\":1,\"note\":\"" + "x".repeat(33 << 20) + "\"}"),
+                413,
+                "TOO_LARGE",
+                "split");
+        assertRefused(cluster.write(0, table, "", " ".repeat(65 << 20)), 413, "TOO_LARGE", "split");
+        cluster.post(0, "/v1/sql", Map.of("sql", "SELECT 1", "after", List.of("AQEZnonsense")))
+                .error(400, "INVALID_TOKEN");
+        cluster.post(0, "/v1/sql", Map.of("sql", "SELEC 1")).error(400, "INVALID_SQL");
+        cluster.post(0, "/v1/sql", Map.of("sql", "SELECT * FROM read_text('/etc/hostname')"))
+                .error(400, "INVALID_SQL");
+
+        assertThat(rows(0, Map.of("sql", "SELECT count(*) FROM " + table))).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aCutReadsTheSameRowsLaterAndAnAckIsNoCut() {
+        String token = cluster.post(0, "/v1/sql", Map.of("sql", "INSERT INTO " + table + " VALUES (1, 'a')"))
+                .ok()
+                .get("token")
+                .asText();
+        String cut = cluster.sql(1, "SELECT * FROM " + table).get("cut").asText();
+        cluster.write(2, table, "level=durable", "{\"id\":2}").ok();
+
+        assertThat(rows(2, Map.of("sql", "SELECT * FROM " + table, "at", List.of(cut))))
+                .isEqualTo("[[1,\"a\"]]");
+        cluster.post(2, "/v1/sql", Map.of("sql", "SELECT * FROM " + table, "at", List.of(token)))
+                .error(400, "INVALID_TOKEN");
+    }
+
+    @Test
+    void aNamesakeHonoursNeitherOldTokensNorOldRetries() {
+        String token =
+                cluster.write(0, table, "", "{\"id\":1}").ok().get("token").asText();
+        String tableId = cluster.send(cluster.request(0, "/v1/tables/" + table))
+                .ok()
+                .get("table_id")
+                .asText();
+
+        cluster.sql(1, "DROP TABLE " + table);
+        createTable();
+
+        cluster.post(2, "/v1/sql", Map.of("sql", "SELECT * FROM " + table, "after", List.of(token)))
+                .error(400, "INVALID_TOKEN");
+        cluster.post(2, "/v1/wait", Map.of("tokens", List.of(token), "stage", "replicated"))
+                .error(400, "INVALID_TOKEN");
+        cluster.write(2, table, "table_id=" + tableId, "{\"id\":1}").error(404, "NOT_FOUND");
+    }
+
+    @Test
+    void aPageFromAnotherOriginCanNeitherWriteNorQuery() throws IOException {
+        HttpRequest.BodyPublisher insert =
+                HttpRequest.BodyPublishers.ofString("{\"sql\": \"INSERT INTO " + table + " VALUES (1, 'x')\"}");
+
+        cluster.send(cluster.request(0, "/v1/sql")
+                        .header("Origin", "http://pages.example")
+                        .POST(insert))
+                .error(403, "FORBIDDEN");
+        cluster.send(cluster.request(0, "/v1/sql").header("Origin", "null").POST(insert))
+                .error(403, "FORBIDDEN");
+        cluster.send(cluster.request(0, "/metrics").header("Sec-Fetch-Site", "cross-site"))
+                .error(403, "FORBIDDEN");
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+            socket.getOutputStream()
+                    .write("GET /metrics HTTP/1.1\r\nHost: pages.example\r\nConnection: close\r\n\r\n".getBytes(UTF_8));
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+                    .startsWith("HTTP/1.1 403");
+        }
+        assertThat(rows(0, Map.of("sql", "SELECT count(*) FROM " + table))).isEqualTo("[[0]]");
+        cluster.send(cluster.request(0, "/v1/sql")
+                        .header("Origin", "http://127.0.0.1:" + cluster.port(0))
+                        .POST(insert))
+                .ok();
+    }
+
+    @Test
+    void aResultThatFailsMidStreamIsAnErrorToTheClient() {
+        String sql = "SELECT CASE WHEN i < 3000000 THEN i::TEXT ELSE 'x' END::BIGINT FROM range(3000001) AS t(i)";
+
+        assertThatThrownBy(() -> cluster.post(0, "/v1/sql", Map.of("sql", sql, "format", "csv")))
+                .hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void theStreamOfWatermarksBringsEachChange() throws IOException, InterruptedException {
+        try (HttpClient http = HttpClient.newHttpClient();
+                Stream<String> lines = http.send(
+                                cluster.request(1, "/v1/tables/" + table + "/watermarks/stream?timeout_ms=120000")
+                                        .build(),
+                                HttpResponse.BodyHandlers.ofLines())
+                        .body()) {
+            Iterator<String> events =
+                    lines.filter(line -> line.startsWith("data: ")).iterator();
+            assertThat(Json.MAPPER.readTree(events.next().substring(6)).at("/stages/durable/positions"))
+                    .hasSize(4);
+
+            JsonNode ack =
+                    cluster.write(0, table, "level=durable", "{\"id\":1}").ok();
+
+            String changed = "/stages/durable/positions/" + ack.get("partition");
+            long position = 0;
+            while (position < ack.get("position").asLong()) {
+                position = Json.MAPPER
+                        .readTree(events.next().substring(6))
+                        .at(changed)
+                        .asLong();
+            }
+            assertThat(position).isEqualTo(ack.get("position").asLong());
+        }
+    }
+
+    @Test
+    void operatorsSeeNodesPartitionsAndMetrics() {
+        cluster.write(0, table, "level=durable", "{\"id\":1}").ok();
+
+        assertThat(rows(0, Map.of("sql", "SELECT node_id FROM system.nodes WHERE state = 'up' ORDER BY 1")))
+                .isEqualTo("[[\"n1\"],[\"n2\"],[\"n3\"]]");
+        assertThat(rows(
+                        1,
+                        Map.of(
+                                "sql",
+                                "SELECT count(*), min(len(replicas)) FROM system.partitions WHERE table_name = '"
+                                        + table + "'")))
+                .isEqualTo("[[4,3]]");
+        assertThat(rows(2, Map.of("sql", "SELECT count(*) FROM system.watermarks WHERE table_name = '" + table + "'")))
+                .isEqualTo("[[16]]");
+        assertThat(rows(2, Map.of("sql", "SELECT count(*) FROM system.files WHERE table_name = '" + table + "'")))
+                .isEqualTo("[[1]]");
+        assertThat(cluster.send(cluster.request(0, "/metrics")).text())
+                .contains("# TYPE tidewater_log_rows_total counter", "tidewater_log_headroom_seconds ");
+        assertThat(cluster.post(0, "/v1/cluster/discard-logs", Map.of())
+                        .error(400, "INVALID_REQUEST")
+                        .get("message")
+                        .asText())
+                .contains("lost");
+    }
+
+    private JsonNode watermark(String stage) {
+        return cluster.send(cluster.request(0, "/v1/tables/" + table + "/watermarks"))
+                .ok()
+                .get("stages")
+                .get(stage);
+    }
+
+    private static String rows(int node, Map<String, ?> request) {
+        return cluster.post(node, "/v1/sql", request).ok().get("rows").toString();
+    }
+
+    private static void assertRefused(Answer answer, int status, String code, String cause) {
+        JsonNode error = answer.error(status, code);
+        assertThat(error.get("message").asText()).contains(cause);
+        assertThat(error.get("outcome").asText()).isEqualTo("not_written");
+    }
+}

@@ -1,0 +1,190 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
+import io.tidewater.server.http.Json;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.store.Faults;
+import io.tidewater.store.StoreServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A store and three whole nodes in this process, on real sockets and folders. */
+final class InProcessCluster implements AutoCloseable {
+    static final int NODES = 3;
+    private static final int PORTS_PER_NODE = 4;
+
+    /** An HTTP answer. */
+    record Answer(int status, String text, HttpResponse<String> response) {
+        JsonNode json() {
+            try {
+                return Json.MAPPER.readTree(text);
+            } catch (IOException e) {
+                throw new AssertionError("Not JSON: " + text, e);
+            }
+        }
+
+        JsonNode ok() {
+            assertThat(status).as(text).isEqualTo(200);
+            return json();
+        }
+
+        JsonNode error(int expectedStatus, String code) {
+            assertThat(status).as(text).isEqualTo(expectedStatus);
+            assertThat(json().at("/error/code").asText()).as(text).isEqualTo(code);
+            return json().get("error");
+        }
+    }
+
+    private final Path directory;
+    private final Map<String, String> settings;
+    private final UnaryOperator<Catalog> catalogForQueries;
+    private final StoreServer store;
+    private final int firstPort = freePorts();
+    private final Node[] nodes = new Node[NODES];
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    InProcessCluster(Path directory, Map<String, String> settings) throws IOException {
+        this(directory, settings, UnaryOperator.identity());
+    }
+
+    InProcessCluster(Path directory, Map<String, String> settings, UnaryOperator<Catalog> catalogForQueries)
+            throws IOException {
+        this.directory = directory;
+        this.settings = settings;
+        this.catalogForQueries = catalogForQueries;
+        store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
+        IntStream.range(0, NODES).forEach(this::start);
+        IntStream.range(0, NODES).forEach(this::awaitServing);
+    }
+
+    void start(int node) {
+        Map<String, String> values = new HashMap<>(Map.of(
+                "node.id", id(node),
+                "node.dir", directory.resolve(id(node)).toString(),
+                "node.port", Integer.toString(port(node)),
+                "node.cores", "2",
+                "node.memory", "2GiB",
+                "cluster.voters",
+                        IntStream.range(0, NODES)
+                                .mapToObj(voter -> id(voter) + "@127.0.0.1:" + port(voter))
+                                .collect(Collectors.joining(",")),
+                "store.url", store.url(),
+                "store.access_key", "access",
+                "store.secret_key", "secret"));
+        values.putAll(settings);
+        nodes[node] = Node.start(values, catalogForQueries);
+    }
+
+    void stop(int node) {
+        if (nodes[node] != null) {
+            nodes[node].close();
+            nodes[node] = null;
+        }
+    }
+
+    void awaitServing(int node) {
+        eventually(() -> send(request(node, "/health")).status() == 200);
+    }
+
+    void setStoreFaults(String json) {
+        store.setFaults(Faults.parse(json));
+    }
+
+    TidewaterClient.Builder client() {
+        return TidewaterClient.builder(IntStream.range(0, NODES)
+                        .mapToObj(node -> "127.0.0.1:" + (port(node) + 1))
+                        .toList())
+                .timeout(Duration.ofMinutes(2));
+    }
+
+    int port(int node) {
+        return firstPort + PORTS_PER_NODE * node;
+    }
+
+    HttpRequest.Builder request(int node, String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port(node) + path));
+    }
+
+    Answer send(HttpRequest.Builder request) {
+        HttpResponse<String> response = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join();
+        return new Answer(response.statusCode(), response.body(), response);
+    }
+
+    Answer post(int node, String path, Map<String, ?> body) {
+        return send(request(node, path)
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        Json.MAPPER.valueToTree(body).toString())));
+    }
+
+    Answer write(int node, String table, String query, String jsonLines) {
+        return send(request(node, "/v1/tables/" + table + "/rows?" + query)
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString(jsonLines)));
+    }
+
+    JsonNode sql(int node, String sql) {
+        return post(node, "/v1/sql", Map.of("sql", sql)).ok();
+    }
+
+    static void eventually(BooleanSupplier condition) {
+        Deadline deadline = Deadline.afterMillis(120_000);
+        while (!condition.getAsBoolean()) {
+            assertThat(deadline.hasPassed()).as("gave up waiting").isFalse();
+            LockSupport.parkNanos(20_000_000);
+        }
+    }
+
+    @Override
+    public void close() {
+        IntStream.range(0, NODES)
+                .mapToObj(node -> CompletableFuture.runAsync(() -> stop(node), task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+        store.close();
+        http.shutdownNow();
+    }
+
+    private static String id(int node) {
+        return "n" + (node + 1);
+    }
+
+    /** Below the ports that outgoing connections take. */
+    private static int freePorts() {
+        while (true) {
+            int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+            if (IntStream.range(first, first + NODES * PORTS_PER_NODE).allMatch(InProcessCluster::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}
