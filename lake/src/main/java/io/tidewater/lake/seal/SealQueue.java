@@ -25,7 +25,7 @@ public final class SealQueue {
     static final int MAX_IN_FLIGHT = 4;
 
     /** With this share of the hot tier's budget in use, rows are sealed early. */
-    private static final double PRESSURE = 0.3;
+    static final double PRESSURE = 0.3;
 
     /** How often a table without new rows is asked for records that have none. */
     private static final long PROBE_MILLIS = 1_000;
@@ -33,7 +33,7 @@ public final class SealQueue {
     private static final long RETRY_MILLIS = 100;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** The node's backlog: of this table, of all tables, and as a share of its budget. */
+    /** The node's backlog: of this table, of all tables (which matters only under pressure), and as a share of its budget. */
     public record Load(long tableBytes, long nodeBytes, double pressure) {}
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */

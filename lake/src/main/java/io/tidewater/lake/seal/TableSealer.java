@@ -139,12 +139,13 @@ public final class TableSealer implements AutoCloseable {
     private SealQueue.Load load(ClusterState state) {
         SealSource source = services.source();
         long tableBytes = source.backlogBytes(tableId);
-        long nodeBytes = tableBytes == 0
-                ? 0
+        double pressure = source.pressure();
+        long nodeBytes = tableBytes == 0 || pressure < SealQueue.PRESSURE
+                ? tableBytes
                 : state.tables().keySet().stream()
                         .mapToLong(source::backlogBytes)
                         .sum();
-        return new SealQueue.Load(tableBytes, nodeBytes, source.pressure());
+        return new SealQueue.Load(tableBytes, nodeBytes, pressure);
     }
 
     /** Returns whether the log had anything. */

@@ -1,0 +1,81 @@
+package io.tidewater.lake.seal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.commit.CommitPlan;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SealQueueTest {
+    private static final SealQueue.Load SOME_ROWS = new SealQueue.Load(1_000, 1_000, 0);
+    private static final SealQueue.Load HUGE_BACKLOG = new SealQueue.Load(1L << 40, 1L << 40, 1);
+
+    private final SealQueue queue = new SealQueue(Tables.settings("seal.min_gap", "250ms"), 0);
+
+    private Change.Append take(long from, long to, long nowMillis) {
+        List<Change.Span> spans = List.of(new Change.Span(0, new LogMark(from, from), new LogMark(to, to)));
+        Change.Append append = new Change.Append(spans, new byte[0], null);
+        queue.uploaded(queue.taken(spans, 10, nowMillis), append);
+        return append;
+    }
+
+    /** Version 1, whose only partition ends at this record. */
+    private static Root endingAt(long end) {
+        CommitPlan plan = new CommitPlan(Root.beforeFirst(Tables.readings(1)), _ -> List.of(), Tables.settings());
+        plan.offer(Tables.append(
+                List.of(new PartitionState(0, LogMark.START, new LogMark(end, end), new long[0], List.of())), null));
+        return plan.prepare(0, 0, key -> key).root();
+    }
+
+    @Test
+    void waitsForDurableShareASealWhileOneIsInFlight() {
+        queue.hurry();
+        assertThat(queue.shouldTake(SOME_ROWS, 0)).isTrue();
+        take(0, 1, 0);
+        queue.hurry();
+        assertThat(queue.shouldTake(SOME_ROWS, 249)).isFalse();
+        assertThat(queue.shouldTake(SOME_ROWS, 250)).isTrue();
+    }
+
+    @Test
+    void aBacklogDrainsAFewSealsAtATime() {
+        for (int seal = 0; seal < SealQueue.MAX_IN_FLIGHT; seal++) {
+            assertThat(queue.shouldTake(HUGE_BACKLOG, 0)).isTrue();
+            take(seal, seal + 1, 0);
+        }
+        assertThat(queue.shouldTake(HUGE_BACKLOG, 60_000)).isFalse();
+        queue.settle(endingAt(1));
+        assertThat(queue.shouldTake(HUGE_BACKLOG, 60_000)).isTrue();
+    }
+
+    @Test
+    void aSealThatLosesToADeposedLeaderIsMadeAgainAtOnceWithThoseAfterIt() {
+        take(0, 5, 0);
+        take(5, 9, 0);
+        List<SealQueue.Attempt> sent = queue.toSend(0);
+        assertThat(queue.settle(endingAt(3)))
+                .as("nothing is lost before the committer has answered")
+                .isZero();
+        queue.answered(sent.getFirst(), 1);
+        assertThat(queue.settle(endingAt(3))).isEqualTo(2);
+        assertThat(queue.marks()).isEmpty();
+        assertThat(queue.shouldTake(SOME_ROWS, 1)).isTrue();
+    }
+
+    @Test
+    void aRefusalBehindAnUnansweredSealLosesNothing() {
+        Change.Append first = take(0, 5, 0);
+        Change.Append second = take(5, 9, 0);
+        List<SealQueue.Attempt> sent = queue.toSend(0);
+        queue.unanswered(sent.getFirst(), 0);
+        queue.answered(sent.getLast(), 1);
+        assertThat(queue.toSend(1_000)).extracting(SealQueue.Attempt::append).containsExactly(first, second);
+        assertThat(queue.settle(endingAt(5))).isZero();
+        assertThat(queue.marks()).containsEntry(0, new LogMark(9, 9));
+    }
+}
