@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -52,6 +53,12 @@ final class NodeCommand extends Subcommand {
             properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
         }
         settings.putAll(overrides);
-        return Foreground.serveUntilSignalled(Node.start(settings)::close);
+        Node node = Node.start(settings);
+        node.whenFailed().thenAccept(cause -> {
+            LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);
+            // A planned stop would use the parts that have failed. A crash is safe, and others fail over at once.
+            Runtime.getRuntime().halt(1);
+        });
+        return Foreground.serveUntilSignalled(node::close);
     }
 }

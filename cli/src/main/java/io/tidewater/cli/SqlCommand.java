@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +73,20 @@ final class SqlCommand extends Subcommand {
             new SqlShell(runner, out(), err()).run();
             return 0;
         }
-        String text = query != null ? query : new String(System.in.readAllBytes(), UTF_8);
+        String text = query != null ? query : readInput();
         for (String statement : Script.split(text).all()) {
             runner.run(statement);
         }
         return 0;
+    }
+
+    private static String readInput() throws IOException {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(System.in.readAllBytes()))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException("Standard input is not valid UTF-8", e);
+        }
     }
 }
