@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -45,7 +46,9 @@ public final class ManifestList {
     public static byte[] encode(Root root, UnaryOperator<String> locate) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (DataFileWriter<GenericRecord> writer = new DataFileWriter<>(new GenericDatumWriter<>(SCHEMA))) {
-            writer.setMeta("format-version", "2")
+            // Avro lets a file leave its codec unnamed, but pyiceberg then cannot read it.
+            writer.setCodec(CodecFactory.nullCodec())
+                    .setMeta("format-version", "2")
                     .setMeta("snapshot-id", Long.toString(root.version()))
                     .setMeta("sequence-number", Long.toString(root.version()))
                     .create(SCHEMA, bytes);
