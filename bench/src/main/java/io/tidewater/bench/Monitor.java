@@ -41,18 +41,20 @@ final class Monitor {
     }
 
     void reportProgress(Verdict verdict, Consumer<String> out) throws InterruptedException {
-        double seconds = (double) PROGRESS_PERIOD_NANOS / Timeline.SECOND_NANOS;
+        long nanosBefore = board.startNanos;
         long rowsBefore = 0;
         double cpuBefore = 0;
         for (long due = board.startNanos + PROGRESS_PERIOD_NANOS; due <= board.endNanos; due += PROGRESS_PERIOD_NANOS) {
             Timeline.sleepUntil(due);
             usage.sample();
+            long nanos = Timeline.now();
+            double seconds = (double) (nanos - nanosBefore) / Timeline.SECOND_NANOS;
             long rows = board.rows.sum();
             double cpu = usage.cpuSeconds();
             StringBuilder line = new StringBuilder(String.format(
                     Locale.ROOT,
                     "%4d s %,10.0f rows/s %5.1f cores %d wrong | p99 ms:",
-                    (due - board.startNanos) / Timeline.SECOND_NANOS,
+                    (nanos - board.startNanos) / Timeline.SECOND_NANOS,
                     (rows - rowsBefore) / seconds,
                     (cpu - cpuBefore) / seconds,
                     verdict.wrongAnswers()));
@@ -60,6 +62,7 @@ final class Monitor {
                     .forEach((name, latency) ->
                             line.append(String.format(Locale.ROOT, " %s %.0f", name, latency.takeRecentP99Millis())));
             out.accept(line.toString());
+            nanosBefore = nanos;
             rowsBefore = rows;
             cpuBefore = cpu;
         }
