@@ -47,6 +47,9 @@ final class HotLog implements HotTier, SealSource {
 
     @Override
     public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+        if (backlogBytes(tableId) == 0) {
+            return CompletableFuture.completedFuture(new Unsealed(List.of(), pin(tableId, PositionRanges.EMPTY)));
+        }
         Map<Integer, LogMark> marks = Map.copyOf(after);
         CompletableFuture<Unsealed> answer = new CompletableFuture<>();
         // A platform thread, since reading a long backlog waits for the disk in page faults.

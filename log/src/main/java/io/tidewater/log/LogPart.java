@@ -151,7 +151,7 @@ public final class LogPart implements AutoCloseable {
                         .execute(() -> poll(onLogThread, deadline, reached));
             }
         };
-        thread.submitUrgent(look, () -> reached.complete(false));
+        thread.submit(look, () -> reached.complete(false), 0);
     }
 
     /** The senders' windows bound what their messages can add to the queue. */

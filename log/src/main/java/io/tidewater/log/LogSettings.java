@@ -25,9 +25,9 @@ final class LogSettings {
             "The most that a node may have accepted and not yet replicated, and so the most that its failure can lose.");
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
-            1_000,
-            "While thousands of small writes arrive each second, the log gathers them for this long before it writes and "
-                    + "sends. That saves CPU and adds about three times as much to an acknowledgment. 0 turns it off.");
+            3_000,
+            "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
+                    + "sends, which saves CPU. 0 turns that off.");
 
     static final List<Setting<?>> ALL = List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, LINGER_MICROS);
 

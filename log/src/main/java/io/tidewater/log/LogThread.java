@@ -13,41 +13,49 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The thread that owns a {@link LogNode}. Other threads hand it tasks, which it runs in turns. */
+/**
+ * The thread that owns a {@link LogNode}. Other threads hand it tasks, which it runs in turns.
+ *
+ * <p>A round of replication costs far more in wake-ups and system calls than a small write does. So clients' writes have a
+ * queue of their own, where they linger while they come fast. Everything else runs at once, and never waits behind them.
+ */
 final class LogThread implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(LogThread.class);
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
 
-    /** A turn ends after this much, so that its first writes do not wait for a long queue. */
+    /** A turn takes this much from each queue at most, so that its first writes do not wait for a long one. */
     private static final long TURN_BYTES = 1 << 20;
 
     /** What a task counts for beyond the bytes that it carries. */
     private static final int TASK_BYTES = 256;
 
-    /** A task this big is worth a turn of its own. */
-    private static final long URGENT_BYTES = 128 << 10;
+    /** A write this big is worth a round of its own. */
+    private static final long URGENT_BYTES = 64 << 10;
 
-    /** With fewer tasks than this in a tick, gathering them would save little. */
-    private static final int BUSY_TASKS_PER_TICK = 100;
+    /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
+    private static final int FEW_WRITES_PER_TICK = 40;
+
+    private static final int MANY_WRITES_PER_TICK = 200;
 
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
     private record Task(Runnable work, Runnable reject, long bytes) {}
 
-    private final Queue<Task> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> events = new ConcurrentLinkedQueue<>();
+    private final Queue<Task> writes = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final long lingerNanos;
+    private final long maxLingerNanos;
 
     private volatile @Nullable Thread thread;
     private volatile boolean replayed;
     private volatile boolean stopped;
+    private volatile boolean asleep;
+    private volatile boolean lingering;
+    private volatile boolean urgentWrite;
 
-    /** The thread is woken once this much is queued. */
-    private volatile long wakeAtBytes = Long.MAX_VALUE;
-
-    LogThread(long lingerMicros) {
-        this.lingerNanos = TimeUnit.MICROSECONDS.toNanos(lingerMicros);
+    LogThread(long maxLingerMicros) {
+        this.maxLingerNanos = TimeUnit.MICROSECONDS.toNanos(maxLingerMicros);
     }
 
     void start(LogNode node) {
@@ -74,22 +82,19 @@ final class LogThread implements Executor {
         submit(work, () -> {}, 0);
     }
 
-    /** For work that someone is waiting for and that writes nothing, so it gains nothing from being gathered. */
-    void submitUrgent(Runnable work, Runnable reject) {
-        submit(work, reject, 0);
-        if (wakeAtBytes != Long.MAX_VALUE) {
-            LockSupport.unpark(thread);
-        }
+    void submit(Runnable work, Runnable reject, long bytes) {
+        enqueue(events, new Task(work, reject, TASK_BYTES + bytes));
+        wake();
     }
 
-    void submit(Runnable work, Runnable reject, long bytes) {
-        tasks.add(new Task(work, reject, TASK_BYTES + bytes));
-        if (queuedBytes.addAndGet(TASK_BYTES + bytes) >= wakeAtBytes) {
-            wakeAtBytes = Long.MAX_VALUE;
-            LockSupport.unpark(thread);
+    /** One thread's writes keep their order. */
+    void submitWrite(Runnable work, Runnable reject, long bytes) {
+        enqueue(writes, new Task(work, reject, TASK_BYTES + bytes));
+        if (bytes >= URGENT_BYTES) {
+            urgentWrite = true;
         }
-        if (stopped) {
-            rejectAll();
+        if (urgentWrite || !lingering) {
+            wake();
         }
     }
 
@@ -103,6 +108,21 @@ final class LogThread implements Executor {
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
+        }
+    }
+
+    private void enqueue(Queue<Task> queue, Task task) {
+        queuedBytes.addAndGet(task.bytes());
+        queue.add(task);
+        if (stopped) {
+            rejectAll();
+        }
+    }
+
+    private void wake() {
+        if (asleep) {
+            asleep = false;
+            LockSupport.unpark(thread);
         }
     }
 
@@ -124,31 +144,44 @@ final class LogThread implements Executor {
 
     private void takeTurns(LogNode node) {
         long tickAtNanos = System.nanoTime();
-        int tasksThisTick = 0;
-        boolean busy = false;
+        long roundNanos = tickAtNanos;
+        long lingerNanos = 0;
+        int writesThisTick = 0;
         while (!stopped) {
-            long startNanos = System.nanoTime();
-            int ran = runTasks();
-            tasksThisTick += ran;
-            if (startNanos - tickAtNanos >= 0) {
-                tickAtNanos = startNanos + TICK_NANOS;
-                busy = tasksThisTick >= BUSY_TASKS_PER_TICK && lingerNanos > 0;
-                tasksThisTick = 0;
+            long now = System.nanoTime();
+            runSome(events);
+            // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their
+            // fsyncs.
+            if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
+                urgentWrite = false;
+                roundNanos = now;
+                long waitingBytes = queuedBytes.get();
+                writesThisTick += runSome(writes);
+                if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
+                    urgentWrite = true;
+                }
+            }
+            if (now - tickAtNanos >= 0) {
+                tickAtNanos = now + TICK_NANOS;
+                lingerNanos = lingerNanos(writesThisTick);
+                lingering = lingerNanos > 0;
+                writesThisTick = 0;
                 node.tick();
             }
             node.finishTurn();
-            if (busy && ran > 0) {
-                sleep(startNanos + lingerNanos, URGENT_BYTES);
-            } else {
-                sleep(tickAtNanos, 1);
-            }
+            sleep(lingering ? roundNanos + lingerNanos : tickAtNanos);
         }
     }
 
-    private int runTasks() {
+    private long lingerNanos(int writesPerTick) {
+        int above = Math.clamp(writesPerTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
+        return Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+    }
+
+    private int runSome(Queue<Task> queue) {
         int ran = 0;
         long bytes = 0;
-        for (Task task; bytes < TURN_BYTES && (task = tasks.poll()) != null; ran++) {
+        for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ran++) {
             bytes += task.bytes();
             try {
                 task.work().run();
@@ -161,16 +194,16 @@ final class LogThread implements Executor {
         return ran;
     }
 
-    private void sleep(long untilNanos, long unlessBytes) {
-        wakeAtBytes = unlessBytes;
-        if (queuedBytes.get() < unlessBytes) {
+    private void sleep(long untilNanos) {
+        asleep = true;
+        if (events.isEmpty() && !urgentWrite && (lingering || writes.isEmpty())) {
             LockSupport.parkNanos(untilNanos - System.nanoTime());
         }
-        wakeAtBytes = Long.MAX_VALUE;
+        asleep = false;
     }
 
     private void rejectAll() {
-        for (Task task = tasks.poll(); task != null; task = tasks.poll()) {
+        for (Task task; (task = events.poll()) != null || (task = writes.poll()) != null; ) {
             task.reject().run();
         }
     }

@@ -30,6 +30,8 @@ final class QueuedLogs implements PartitionLogs {
     /** A batch up to this size may use the second half of the queue, so a flood of big ones leaves room for it. */
     private static final int SMALL_BATCH_BYTES = 16 << 10;
 
+    private static final int MARK_BYTES = 32;
+
     private final String nodeId;
     private final LogThread thread;
     private final LogNode node;
@@ -58,7 +60,7 @@ final class QueuedLogs implements PartitionLogs {
         }
         Call<WriteAck> call = call(request.timeoutMillis());
         int checksum = request.hasProducer() ? request.batch().checksum() : 0;
-        thread.submit(
+        thread.submitWrite(
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
                 bytes);
@@ -74,7 +76,7 @@ final class QueuedLogs implements PartitionLogs {
             return CompletableFuture.failedFuture(problem.toException());
         }
         Call<WriteStatus> call = call(request.timeoutMillis());
-        thread.submit(() -> node.status(request, call), () -> call.refuse(stopped()), 0);
+        thread.submitWrite(() -> node.status(request, call), () -> call.refuse(stopped()), 0);
         return call.answer();
     }
 
@@ -84,7 +86,7 @@ final class QueuedLogs implements PartitionLogs {
             return CompletableFuture.completedFuture(List.of());
         }
         CompletableFuture<List<LedPartition>> answer = new CompletableFuture<>();
-        thread.submitUrgent(() -> answer.complete(node.prove(tableId)), () -> answer.complete(List.of()));
+        thread.submit(() -> answer.complete(node.prove(tableId)), () -> answer.complete(List.of()), 0);
         return answer;
     }
 
@@ -112,7 +114,7 @@ final class QueuedLogs implements PartitionLogs {
                 node.await(mark, level, new Call<>(one, all.deadlineMillis()));
             }
         };
-        thread.submitUrgent(awaitEach, () -> all.refuse(stopped()));
+        thread.submit(awaitEach, () -> all.refuse(stopped()), (long) MARK_BYTES * marks.size());
         return all.answer();
     }
 

@@ -99,7 +99,7 @@ final class Leadership {
 
     /** Whether time or a local sync can change anything. */
     boolean isBusy() {
-        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts || !waiters.isEmpty());
+        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts() || !waiters.isEmpty());
     }
 
     void addFollower(Link link) {
@@ -172,7 +172,9 @@ final class Leadership {
     /** Commits what a quorum has synced, and answers those who waited for it. */
     void advance() {
         long syncedHere = replica.syncedNumber();
-        partition.counts |= syncedHere >= startRecord;
+        if (syncedHere >= startRecord && phase != Phase.STOPPED) {
+            partition.caughtUp();
+        }
         long syncedByQuorum = byQuorum(syncedHere, Feed::synced);
         if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
             return;

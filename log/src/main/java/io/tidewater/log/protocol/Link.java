@@ -18,7 +18,8 @@ final class Link {
     /** A bigger message would keep the follower from starting on it, and be a humongous object there. */
     private static final int MESSAGE_BYTES = 256 << 10;
 
-    private static final long STUCK_STREAM_MILLIS = 3_000;
+    /** A reconnect also breaks the other parts' calls to the peer, so it is not repeated sooner than this. */
+    private static final long RECONNECT_MILLIS = 10_000;
 
     private final Local local;
     private final String nodeId;
@@ -115,8 +116,10 @@ final class Link {
             return;
         }
         boolean waiting = sent > acknowledged;
-        boolean stuck = waiting && nowMillis - Math.max(progressMillis, reconnectedMillis) > STUCK_STREAM_MILLIS;
-        if (stuck || nowMillis - Math.max(heardMillis, reconnectedMillis) > Timing.SILENCE_MILLIS) {
+        boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;
+        boolean stuck = silent || (waiting && nowMillis - progressMillis > RECONNECT_MILLIS);
+        if ((silent && reconnectedMillis <= heardMillis)
+                || (stuck && nowMillis - reconnectedMillis > RECONNECT_MILLIS)) {
             reconnectedMillis = nowMillis;
             local.world().reconnect(nodeId);
         }

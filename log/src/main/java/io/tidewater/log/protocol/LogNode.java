@@ -52,7 +52,7 @@ public final class LogNode {
     private long upkeepMillis;
     private boolean draining;
     private @Nullable Boolean reportedCaughtUp;
-    private boolean mayHaveFallenBehind;
+
     private volatile Load load = Load.IDLE;
 
     public LogNode(
@@ -112,7 +112,6 @@ public final class LogNode {
         peers.remove(local.nodeId());
         leaders.setPeers(peers);
         recoveries.wake();
-        mayHaveFallenBehind = true;
     }
 
     public void onMessage(String from, Envelope envelope) {
@@ -242,10 +241,7 @@ public final class LogNode {
         // The disk starts on the turn's records before they are sent, and the two then work side by side.
         local.wal().sync();
         float fill = admission.fill();
-        for (Upstream upstream : upstreams.values()) {
-            upstream.acknowledge(fill);
-            mayHaveFallenBehind |= upstream.takeFellBehind();
-        }
+        upstreams.values().forEach(upstream -> upstream.acknowledge(fill));
         leaders.finishTurn();
     }
 
@@ -292,11 +288,7 @@ public final class LogNode {
     }
 
     private void reportCaughtUp() {
-        if (!mayHaveFallenBehind) {
-            return;
-        }
-        Boolean caughtUp = partitions.all().stream().allMatch(partition -> partition.counts);
-        mayHaveFallenBehind = !caughtUp;
+        Boolean caughtUp = partitions.allCount();
         if (!caughtUp.equals(reportedCaughtUp)) {
             reportedCaughtUp = caughtUp;
             local.world().reportCaughtUp(caughtUp);

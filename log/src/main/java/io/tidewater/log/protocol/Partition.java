@@ -2,9 +2,11 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.Replica;
+import io.tidewater.log.replica.Snapshot;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +24,6 @@ final class Partition {
     final Table table;
     final Replica replica;
 
-    /** Whether this replica is sure to hold all that it ever acknowledged, and so counts toward a recovery. */
-    boolean counts;
-
     /** The record with which it will count, once that is synced. */
     long catchUpTarget = Long.MAX_VALUE;
 
@@ -34,15 +33,20 @@ final class Partition {
     @Nullable
     Leadership leadership;
 
+    private final Set<Partition> behind;
+    private boolean counts;
     private int fence;
     private @Nullable Upstream leader;
     private final List<Grant> grants = new ArrayList<>(1);
 
-    Partition(Table table, Replica replica, int fence, long inheritedLeaseUntilMillis) {
+    /** It keeps itself in {@code behind} while it does not count. */
+    Partition(Table table, Replica replica, int fence, long inheritedLeaseUntilMillis, Set<Partition> behind) {
+        this.behind = behind;
         this.table = table;
         this.replica = replica;
         this.fence = fence;
         grants.add(new Grant(UNKNOWN_HOLDER, inheritedLeaseUntilMillis));
+        behind.add(this);
     }
 
     PartitionId id() {
@@ -51,6 +55,27 @@ final class Partition {
 
     Assignment assignment() {
         return table.assignments.get(id().partition());
+    }
+
+    /** Whether this replica is sure to hold all that it ever acknowledged, and so counts toward a recovery. */
+    boolean counts() {
+        return counts;
+    }
+
+    /** It has fsynced the whole log of a leader of this run's fence or later. */
+    void caughtUp() {
+        if (!counts) {
+            counts = true;
+            behind.remove(this);
+        }
+    }
+
+    /** Replaces the log, after which it has to catch up again. False if the disk is full. */
+    boolean install(Snapshot snapshot) {
+        counts = false;
+        behind.add(this);
+        catchUpTarget = Long.MAX_VALUE;
+        return replica.install(snapshot);
     }
 
     /** Nothing of a lower epoch is taken. */

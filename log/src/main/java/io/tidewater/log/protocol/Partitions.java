@@ -8,9 +8,11 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class Partitions {
     private final Map<Long, Table> tables = new TreeMap<>();
     private final Map<Replica, Partition> held = new LinkedHashMap<>();
     private final Map<PartitionId, Replica> foundOnDisk = new HashMap<>();
+    private final Set<Partition> behind = new HashSet<>();
     private final long inheritedLeaseUntilMillis;
     private ClusterState state = ClusterState.UNKNOWN;
 
@@ -47,6 +50,10 @@ final class Partitions {
 
     Collection<Partition> all() {
         return held.values();
+    }
+
+    boolean allCount() {
+        return behind.isEmpty();
     }
 
     Collection<Replica> replicas() {
@@ -131,7 +138,7 @@ final class Partitions {
         Replica found = foundOnDisk.remove(id);
         Replica replica = found != null ? found : new Replica(id, local.wal(), local.backlog());
         Partition partition =
-                new Partition(table, replica, table.assignments.get(number).epoch(), inheritedLeaseUntilMillis);
+                new Partition(table, replica, table.assignments.get(number).epoch(), inheritedLeaseUntilMillis, behind);
         table.partitions[number] = partition;
         held.put(replica, partition);
         reader.publish(table.id, table.partitions.length, number, replica);
@@ -145,6 +152,7 @@ final class Partitions {
         partition.replica.discard();
         table.partitions[partition.id().partition()] = null;
         held.remove(partition.replica);
+        behind.remove(partition);
     }
 
     private void drop(Table table) {

@@ -127,7 +127,7 @@ final class Recovery {
             }
             case Item.Install(MemorySegment snapshot) -> {
                 if (takingFetched) {
-                    took(install(Snapshot.decode(snapshot)));
+                    took(partition.install(Snapshot.decode(snapshot)));
                 }
             }
             case Item.Append(LogRecord record) -> {
@@ -235,12 +235,7 @@ final class Recovery {
             replica.learnDurable(end);
             return true;
         }
-        return install(Snapshot.ofCatalog(partition.table.id, durable));
-    }
-
-    private boolean install(Snapshot snapshot) {
-        partition.counts = false;
-        return replica.install(snapshot);
+        return partition.install(Snapshot.ofCatalog(partition.table.id, durable));
     }
 
     private void took(boolean success) {

@@ -29,6 +29,9 @@ final class Sequencer {
     /** Leaves a billion status calls of room above any generation that a client names. */
     private static final int MAX_CLAIMED_GENERATION = 1 << 30;
 
+    /** Producers never expire, and a partition's snapshot must fit in one message, at up to 783 bytes for each. */
+    private static final int MAX_PRODUCERS = 80_000;
+
     private final Local local;
     private final Admission admission;
     private final LongAdder rowsWritten;
@@ -48,6 +51,8 @@ final class Sequencer {
             sequence(leadership, writer, request, Origin.NOBODY, call);
         } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
             call.refuse(invalid(request.sequence(), request.generation()));
+        } else if (isOneTooMany(leadership, producer)) {
+            call.refuse(tooManyProducers(request.producer()));
         } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
             Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
             sequence(leadership, writer, request, origin, call);
@@ -72,6 +77,8 @@ final class Sequencer {
         int fenced = request.generation() == null ? producer.generation() : request.generation();
         if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
             call.refuse(invalid(request.sequence(), fenced));
+        } else if (isOneTooMany(leadership, producer)) {
+            call.refuse(tooManyProducers(request.producer()));
         } else if (request.sequence() < producer.nextSequence()) {
             Token token = token(leadership, producer.positionCovering(request.sequence()));
             WriteStatus written =
@@ -155,9 +162,11 @@ final class Sequencer {
         // Without the lease another node may lead already, and "accepted" would promise a row that is as good as lost.
         if (request.level() == Level.ACCEPTED && record > replica.committedNumber() && hasLease(leadership)) {
             call.answer().complete(ack.withLevel(Level.ACCEPTED));
+            // It waits all the same, since the oldest waiter shows how far replication lags.
+            hold(leadership, record, new Call<>(call.answer(), Long.MAX_VALUE), ack, null, true);
+        } else {
+            hold(leadership, record, call, ack, null, true);
         }
-        // One that has had its answer still waits, since the oldest waiter shows how far replication lags.
-        hold(leadership, record, call, ack, null, true);
     }
 
     private @Nullable Problem fence(Leadership leadership, Writer writer, String name, int generation) {
@@ -218,6 +227,20 @@ final class Sequencer {
     /** A generation may be higher than the log knows, since a restore from the store can lose the latest fences. */
     private static boolean isPlausible(int generation, Producer producer) {
         return generation >= 0 && generation <= Math.max(producer.generation(), MAX_CLAIMED_GENERATION);
+    }
+
+    private static boolean isOneTooMany(Leadership leadership, Producer producer) {
+        return producer.nextSequence() == 0
+                && producer.generation() == 0
+                && leadership.partition.replica.producerCount() >= MAX_PRODUCERS;
+    }
+
+    private static Problem tooManyProducers(String name) {
+        return Problem.of(
+                        ErrorCode.TOO_LARGE,
+                        "Producer '%s' is new to a partition that already has %,d. Use producer IDs again, or write without one"
+                                .formatted(name, MAX_PRODUCERS))
+                .withOutcome(Outcome.NOT_WRITTEN);
     }
 
     private static Problem invalid(long sequence, int generation) {

@@ -26,7 +26,6 @@ final class Upstream {
     private long received;
     private long grantedUntilMillis = Long.MIN_VALUE;
     private boolean owesNotice;
-    private boolean fellBehind;
 
     Upstream(Local local, Partitions partitions, String nodeId, long runId) {
         this.local = local;
@@ -42,13 +41,6 @@ final class Upstream {
 
     long grantedUntilMillis() {
         return grantedUntilMillis;
-    }
-
-    /** Whether a replica has stopped counting since the last call. */
-    boolean takeFellBehind() {
-        boolean result = fellBehind;
-        fellBehind = false;
-        return result;
     }
 
     /** From now on no lease covers a partition until it is probed again, which is when the leader meets any new fence. */
@@ -115,7 +107,9 @@ final class Upstream {
             if (answer.body() instanceof Item.Synced(long number)
                     && partition != null
                     && partition.follows(this, answer.epoch())) {
-                partition.counts |= number >= partition.catchUpTarget;
+                if (number >= partition.catchUpTarget) {
+                    partition.caughtUp();
+                }
                 partition.replica.commitHeard();
             }
         }
@@ -148,10 +142,7 @@ final class Upstream {
                 answerSynced(item, shared, answers);
             }
             case Item.Install(MemorySegment snapshot) -> {
-                fellBehind = true;
-                partition.counts = false;
-                partition.catchUpTarget = Long.MAX_VALUE;
-                return replica.install(Snapshot.decode(snapshot));
+                return partition.install(Snapshot.decode(snapshot));
             }
             case Item.Durable(LogMark mark) -> replica.learnDurable(mark);
             default -> throw new IllegalStateException("A push cannot carry " + item);

@@ -51,6 +51,10 @@ final class Ledger {
         to = new LogMark(record.number(), record.position());
     }
 
+    int producerCount() {
+        return producers.size();
+    }
+
     Producer copyOfProducer(String name) {
         Producer producer = producers.get(name);
         return producer == null ? new Producer() : new Producer(producer.toState(name));

@@ -95,6 +95,14 @@ final class RecordIndex {
     private long lastAtMost(long[] rising, long value) {
         int low = 0;
         int high = count;
+        // Nearly every search ends among the last few records, so it works back from there.
+        for (int step = 1; low == 0 && step <= high; step *= 2) {
+            if (rising[start + high - step] <= value) {
+                low = high - step + 1;
+            } else {
+                high -= step;
+            }
+        }
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (rising[start + middle] <= value) {

@@ -25,6 +25,9 @@ import java.util.List;
  * return false if the disk is full, and then have changed nothing.
  */
 public final class Replica {
+    /** With thousands of partitions a ledger is never in the cache, so a follower applies several records to it at a time. */
+    private static final int FOLLOWER_COMMIT_RECORDS = 16;
+
     private final PartitionId id;
     private final Wal wal;
     private final Backlog backlog;
@@ -115,6 +118,10 @@ public final class Replica {
     /** Whether a position of an epoch that a committed start record has closed is in the log. */
     public boolean survived(long position) {
         return ledger.survived(position);
+    }
+
+    public int producerCount() {
+        return ledger.producerCount();
     }
 
     /** A producer's committed state. */
@@ -213,9 +220,11 @@ public final class Replica {
         led = false;
     }
 
-    /** Commits as far as the accepted records say that their leader had. */
+    /** Commits as far as the accepted records say that their leader had, once that is worth a visit to the ledger. */
     public void commitHeard() {
-        commit(heardCommitted);
+        if (heardCommitted - committed >= FOLLOWER_COMMIT_RECORDS) {
+            commit(heardCommitted);
+        }
     }
 
     public void commit(long through) {

@@ -34,7 +34,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final ExecutorService syncs = singleThread("log-sync");
     private final ExecutorService chores = singleThread("log-chores");
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
-    private boolean full;
+    private volatile boolean full;
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
     public FileDisk(Path folder, Executor logThread) {

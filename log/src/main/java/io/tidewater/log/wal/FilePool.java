@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The files that hold no segment. Syncing a file that was written before needs no journal commit, so they are reused. */
@@ -11,12 +13,17 @@ final class FilePool {
     /** Longer than the time between seals, each of which frees many files at once. */
     private static final long KEEP_SPARE_MILLIS = 60_000;
 
+    /** One is the slack for a full disk, and the other is the next segment. */
+    private static final int MIN_SPARES = 2;
+
     private record Spare(SegmentFile file, long sinceMillis) {}
 
     private final Disk disk;
     private final int fileBytes;
     private final Deque<Spare> spares = new ArrayDeque<>();
     private final List<Segment> awaitingReaders = new ArrayList<>();
+    private long taken;
+    private boolean allocating;
     private boolean diskFull;
     private long nowMillis;
 
@@ -31,7 +38,11 @@ final class FilePool {
         if (neededBytes > fileBytes) {
             return disk.allocate(neededBytes);
         }
-        return hasSpare() ? spares.removeLast().file() : null;
+        SegmentFile file = hasSpare() ? spares.removeLast().file() : null;
+        if (file != null && taken++ > 0) {
+            allocateAhead();
+        }
+        return file;
     }
 
     boolean hasSpare() {
@@ -69,8 +80,27 @@ final class FilePool {
             disk.chore(segment.file::unload, () -> add(segment.file));
             return true;
         });
-        if (spares.size() > 2 && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS) {
+        if (spares.size() > MIN_SPARES && now - spares.getFirst().sinceMillis() > KEEP_SPARE_MILLIS) {
             disk.chore(spares.removeFirst().file()::delete, () -> {});
         }
+    }
+
+    /** Making a file can wait for the file system's journal, so a log that is growing has that done on another thread. */
+    private void allocateAhead() {
+        if (allocating || diskFull || spares.size() >= MIN_SPARES) {
+            return;
+        }
+        allocating = true;
+        List<SegmentFile> made = new ArrayList<>();
+        int wanted = MIN_SPARES - spares.size();
+        disk.chore(
+                () -> Stream.generate(() -> disk.allocate(fileBytes))
+                        .limit(wanted)
+                        .takeWhile(Objects::nonNull)
+                        .forEach(made::add),
+                () -> {
+                    allocating = false;
+                    made.forEach(this::add);
+                });
     }
 }

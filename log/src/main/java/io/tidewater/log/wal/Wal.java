@@ -27,6 +27,8 @@ public final class Wal {
     private static final int MAX_BUFFER_BYTES = 1 << 20;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
+    private record Unsynced(SegmentFile file, int fromOffset) {}
+
     private final Disk disk;
     private final FilePool pool;
     private final RandomGenerator random;
@@ -35,7 +37,7 @@ public final class Wal {
     private final CRC32C crc = new CRC32C();
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final Map<Integer, Segment> byNumber = new ConcurrentHashMap<>();
-    private final List<SegmentFile> unsyncedFiles = new ArrayList<>();
+    private final List<Unsynced> unsyncedFiles = new ArrayList<>();
 
     /** Null until this run's first entry: what follows the end of an earlier run's segment may be torn. */
     private @Nullable Segment open;
@@ -176,13 +178,13 @@ public final class Wal {
         if (open == null || buffer.position() == 0) {
             return;
         }
+        if (unsyncedFiles.isEmpty() || flushedOffset == 0) {
+            unsyncedFiles.add(new Unsynced(open.file, flushedOffset));
+        }
         int bytes = buffer.position();
         open.file.write(flushedOffset, buffer.flip());
         buffer.clear();
         flushedOffset += bytes;
-        if (!unsyncedFiles.contains(open.file)) {
-            unsyncedFiles.add(open.file);
-        }
     }
 
     /** Starts to sync all that was appended, unless a sync is running: what arrives meanwhile forms the next group. */
@@ -192,11 +194,11 @@ public final class Wal {
             return;
         }
         syncing = true;
-        List<SegmentFile> files = List.copyOf(unsyncedFiles);
+        List<Unsynced> files = List.copyOf(unsyncedFiles);
         unsyncedFiles.clear();
         long through = end;
         long bytes = unsyncedBytes;
-        disk.sync(() -> files.forEach(SegmentFile::force), () -> {
+        disk.sync(() -> force(files), () -> {
             syncing = false;
             synced = through;
             unsyncedBytes -= bytes;
@@ -247,6 +249,24 @@ public final class Wal {
                     disk.chore(segment.file::unload, () -> {});
                 }
             }
+        }
+    }
+
+    private static void force(List<Unsynced> files) {
+        try {
+            files.forEach(unsynced -> unsynced.file().force());
+        } catch (RuntimeException failure) {
+            // The kernel may now hold these pages as clean although the disk lacks them. The next run must not read
+            // them
+            // back and vouch for them, so the log is made to end before them.
+            try {
+                files.getFirst()
+                        .file()
+                        .write(files.getFirst().fromOffset(), ByteBuffer.allocate(Segment.ENTRY_HEADER_BYTES));
+            } catch (RuntimeException alsoFailed) {
+                failure.addSuppressed(alsoFailed);
+            }
+            throw failure;
         }
     }
 

@@ -27,6 +27,7 @@ public final class SimDisk implements Disk {
     private List<byte[]> backup = List.of();
     private Consumer<Runnable> process = _ -> {};
     private long choresDoneMillis;
+    private boolean failing;
 
     SimDisk(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -99,10 +100,8 @@ public final class SimDisk implements Disk {
         scheduler.after(
                 scheduler.between(0, maxSyncMillis),
                 () -> owner.accept(() -> {
-                    if (failNextSync) {
-                        failNextSync = false;
-                        throw new Failure();
-                    }
+                    failing = failNextSync;
+                    failNextSync = false;
                     work.run();
                     scheduler.after(scheduler.between(0, 1), () -> owner.accept(done));
                 }));
@@ -156,13 +155,18 @@ public final class SimDisk implements Disk {
             source.get(cached, offset, source.remaining());
         }
 
+        /** As on Linux, a failure leaves the pages clean and unwritten. */
         @Override
         public void force() {
-            if (dirtyFrom < dirtyTo) {
+            if (dirtyFrom < dirtyTo && !failing) {
                 System.arraycopy(cached, dirtyFrom, stored, dirtyFrom, dirtyTo - dirtyFrom);
             }
             dirtyFrom = Integer.MAX_VALUE;
             dirtyTo = 0;
+            if (failing) {
+                failing = false;
+                throw new Failure();
+            }
             named = true;
         }
 

@@ -155,7 +155,6 @@ public final class SimNode {
             } catch (SimDisk.Failure failure) {
                 log.stop();
                 kill();
-                disk.losePower();
             }
         }
 

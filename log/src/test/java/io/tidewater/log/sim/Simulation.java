@@ -6,6 +6,7 @@ import io.tidewater.core.Position;
 import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.sim.Promises.Invariant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -38,6 +39,26 @@ public final class Simulation {
                 ModelLake::new);
         controller = (ModelController) world.control;
         lake = (ModelLake) world.lake;
+    }
+
+    /** Runs a number of seeds (the second argument) from a first one, and stops at the first failure. */
+    public static void main(String[] arguments) {
+        long first = Long.parseLong(arguments[0]);
+        long end = first + Long.parseLong(arguments[1]);
+        AtomicLong next = new AtomicLong(first);
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(_ -> {
+                    for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
+                        try {
+                            run(seed);
+                        } catch (AssertionError e) {
+                            System.out.println("seed " + seed + ": " + e.getMessage());
+                            System.exit(1);
+                        }
+                    }
+                });
+        System.out.println("No violation in " + arguments[1] + " seeds");
     }
 
     /** Returns the run's fingerprint, or throws an error that says how to replay it. */
