@@ -2,6 +2,9 @@ package io.tidewater.query.search;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
@@ -15,6 +18,7 @@ import io.tidewater.query.stage.RawRows;
 import io.tidewater.query.stage.Selection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,35 @@ public final class IndexReads implements Searches {
                         RawRows.INPUT,
                         IndexKind.plainlyNamed(text).name());
         Statement statement = new Statement(sql, List.of(read.query()), Map.of());
-        return raw.compute(statement, read.cut(), ranges, inputs, read.filters(), deadline);
+        RawRows.Shortcut shortcut = (rows, result) -> {
+            keepMatching(read, inputs, rows, result);
+            return true;
+        };
+        RawRows.Work work = new RawRows.Work(statement, shortcut, inputs, Results.columnsOf(read.columns()));
+        return raw.compute(work, read.cut(), ranges, read.filters(), deadline);
+    }
+
+    /** The inputs start with the wanted columns. */
+    private static void keepMatching(
+            Read read, List<Column> inputs, List<ColumnBatch> rows, Consumer<ColumnBatch> result) {
+        Search search = new Search(read.query());
+        int textIndex = inputs.stream()
+                .map(Column::fieldId)
+                .toList()
+                .indexOf(read.index().fieldId());
+        BatchBuilder matching = new BatchBuilder(read.columns());
+        for (ColumnBatch batch : rows) {
+            ColumnVector texts = batch.column(textIndex);
+            for (int row = 0; row < batch.rowCount(); row++) {
+                if (!texts.isNull(row) && search.matches(texts.textAt(row))) {
+                    for (int index = 0; index < matching.columnCount(); index++) {
+                        matching.column(index).addRows(batch.column(index), row, row + 1);
+                    }
+                }
+            }
+            if (matching.rowCount() > 0) {
+                result.accept(matching.build());
+            }
+        }
     }
 }

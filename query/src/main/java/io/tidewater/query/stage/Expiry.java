@@ -3,8 +3,7 @@ package io.tidewater.query.stage;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
-import java.util.concurrent.TimeUnit;
+import io.tidewater.query.parquet.RowFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +18,7 @@ public record Expiry(int fieldId, long lowestKept) {
         if (time == null || floorMicros == Cut.NO_FLOOR) {
             return NONE;
         }
-        return new Expiry(time.fieldId(), Math.ceilDiv(floorMicros, microsPerUnit(time.type())));
-    }
-
-    private static long microsPerUnit(ColumnType time) {
-        return time.kind() == ColumnType.Kind.DATE ? TimeUnit.DAYS.toMicros(1) : 1;
+        return new Expiry(time.fieldId(), RowFilter.floorOf(time.type(), floorMicros));
     }
 
     boolean removesAll(Bounds bounds) {

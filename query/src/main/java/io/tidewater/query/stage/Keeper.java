@@ -153,10 +153,12 @@ final class Keeper {
                 try {
                     pieces.add(saved.open(input, PieceMaker.workDeadline()));
                 } catch (TidewaterException e) {
-                    if (e.code() == ErrorCode.NOT_FOUND) {
-                        commit.accept(new Edit.Lose(input.key()));
+                    if (e.code() != ErrorCode.NOT_FOUND) {
+                        throw e;
                     }
-                    throw e;
+                    // Whether it was lost or another node replaced it, the manifest that comes back no longer names it.
+                    commit.accept(new Edit.Lose(input.key()));
+                    return;
                 }
             }
             try (Piece merged = mergeInTurn(pieces, floorMicros)) {

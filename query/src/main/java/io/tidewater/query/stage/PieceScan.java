@@ -8,6 +8,10 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.parquet.RowFilter;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the selected rows out of one piece, block by block. One thread uses it, and holds the piece meanwhile. */
@@ -16,6 +20,7 @@ final class PieceScan {
     private final Selection selection;
     private final Candidates candidates;
     private final @Nullable PositionRanges only;
+    private @Nullable RowFilter filter;
     private int nextBlock;
 
     /** @param only if given, just the rows at these positions, which the piece must record */
@@ -50,19 +55,41 @@ final class PieceScan {
         for (int row = candidates.firstFrom(block.firstRow()); row < end; row = candidates.firstFrom(row + 1)) {
             rows[count++] = row - block.firstRow();
         }
-        count = Sieve.narrow(selection.filters(), batch, rows, count);
+        count = filterFor(batch).narrow(batch, rows, count);
         Expiry expiry = selection.expiry();
         if (expiry.mayRemoveSome(block.bounds()) && batch.indexOf(expiry.fieldId()) >= 0) {
             ColumnVector time = batch.column(batch.indexOf(expiry.fieldId()));
-            count = Sieve.keep(rows, count, row -> expiry.keeps(time, row));
+            count = keep(rows, count, row -> expiry.keeps(time, row));
         }
         PositionRanges ranges = only;
         if (ranges != null) {
             ColumnVector partitions = batch.column(batch.indexOf(Column.PARTITION.fieldId()));
             ColumnVector positions = batch.column(batch.indexOf(Column.POSITION.fieldId()));
-            count = Sieve.keep(rows, count, row -> ranges.contains(partitions.intAt(row), positions.longAt(row)));
+            count = keep(rows, count, row -> ranges.contains(partitions.intAt(row), positions.longAt(row)));
         }
         return count;
+    }
+
+    /** Filters apply to the columns as this piece has them. One that it lacks was added or dropped since. */
+    private RowFilter filterFor(ColumnBatch block) {
+        if (filter == null) {
+            List<Column> stored = IntStream.range(0, block.columnCount())
+                    .mapToObj(index -> new Column(
+                            block.fieldId(index), "", block.column(index).type(), true))
+                    .toList();
+            filter = new RowFilter(stored, selection.filters(), List.of(), _ -> {});
+        }
+        return filter;
+    }
+
+    private static int keep(int[] rows, int count, IntPredicate wanted) {
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            if (wanted.test(rows[index])) {
+                rows[kept++] = rows[index];
+            }
+        }
+        return kept;
     }
 
     private void copy(ColumnBatch batch, int[] rows, int count, ColumnBuilder out) {

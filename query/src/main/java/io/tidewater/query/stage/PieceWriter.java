@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Piece}: rows first, then sections. A small one stays on the heap. One thread uses it. */
@@ -55,6 +56,10 @@ public final class PieceWriter implements AutoCloseable {
 
     /** Adds a statement's result, whose columns stand in the piece's order. */
     public void addInOrder(ColumnBatch rows) {
+        if (block.rowCount() == 0 && rows.rowCount() == BLOCK_ROWS && hasOwnColumns(rows)) {
+            writeBlock(rows);
+            return;
+        }
         for (int from = 0; from < rows.rowCount(); ) {
             int to = Math.min(rows.rowCount(), from + BLOCK_ROWS - block.rowCount());
             for (int index = 0; index < columns.size(); index++) {
@@ -109,15 +114,25 @@ public final class PieceWriter implements AutoCloseable {
     }
 
     private void endBlock() {
-        if (block.rowCount() == 0) {
-            return;
+        if (block.rowCount() > 0) {
+            writeBlock(block.build());
         }
-        ColumnBatch rows = block.build();
+    }
+
+    private boolean hasOwnColumns(ColumnBatch rows) {
+        return IntStream.range(0, columns.size())
+                .allMatch(index -> rows.fieldId(index) == columns.get(index).fieldId()
+                        && rows.column(index).type().equals(columns.get(index).type()));
+    }
+
+    private void writeBlock(ColumnBatch rows) {
         blocks.add(new Piece.Block(output.position, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows)));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
         try {
             output.write(rows.bytes().toArray(ValueLayout.JAVA_BYTE));
-            output.write(new byte[(int) (-output.position & 7)]);
+            if (output.position % 8 != 0) {
+                output.write(new byte[(int) (-output.position & 7)]);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
@@ -13,9 +14,12 @@ import io.tidewater.query.engine.Statement;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.scan.Scans;
 import io.tidewater.spi.lake.ColumnFilter;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
@@ -42,21 +46,29 @@ public final class RawRows {
                         "Reads of views and search indexes that ran SQL over raw rows on other nodes");
     }
 
+    /** Gives what a statement would of a few rows, for less than it costs to start DuckDB. */
+    public interface Shortcut {
+        Shortcut NONE = (_, _) -> false;
+
+        /** The rows' columns stand in order. Returns false, having given nothing, to leave them to the statement. */
+        boolean run(List<ColumnBatch> rows, Consumer<ColumnBatch> result);
+    }
+
+    /** @param columns what the statement reads, and {@code result} what it gives */
+    public record Work(Statement statement, Shortcut shortcut, List<Column> columns, List<ResultColumn> result) {}
+
     /**
      * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
      *
      * @return null if there is sure to be no row
      */
     public @Nullable BatchStream compute(
-            Statement statement,
-            Cut cut,
-            PositionRanges ranges,
-            List<Column> columns,
-            List<ColumnFilter> filters,
-            Deadline deadline) {
+            Work work, Cut cut, PositionRanges ranges, List<ColumnFilter> filters, Deadline deadline) {
         if (ranges.isEmpty()) {
             return null;
         }
+        Statement statement = work.statement;
+        List<Column> columns = work.columns;
         boolean isLookup = filters.stream().anyMatch(filter -> !filter.anyOf().isEmpty());
         if (!hasAtMost(ranges, isLookup ? MAX_SENT_ROWS_BEFORE_LOOKUP : MAX_SENT_ROWS)) {
             largeScans.increment();
@@ -68,8 +80,22 @@ public final class RawRows {
         if (rows.isEmpty()) {
             return null;
         }
+        List<ColumnBatch> result = new ArrayList<>();
+        if (work.shortcut.run(rows, result::add)) {
+            return new Computed(work.result, result.iterator());
+        }
         Input input = new Input.Batches(Results.columnsOf(columns), rows);
         return engine.run(new Statement(statement.sql(), statement.parameters(), Map.of(INPUT, input)), deadline);
+    }
+
+    private record Computed(List<ResultColumn> columns, Iterator<ColumnBatch> batches) implements BatchStream {
+        @Override
+        public @Nullable ColumnBatch next() {
+            return batches.hasNext() ? batches.next() : null;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private static boolean hasAtMost(PositionRanges ranges, long maxRows) {

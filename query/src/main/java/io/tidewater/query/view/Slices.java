@@ -1,14 +1,14 @@
 package io.tidewater.query.view;
 
-import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.stage.Bounds;
 import io.tidewater.query.stage.Piece;
+import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Divides the partial rows of some pieces by one key. Each group lies in one slice, so slices can be merged one at a time,
@@ -19,13 +19,19 @@ final class Slices {
     record Slice(long low, long high, boolean withNulls) {}
 
     private final List<Piece> pieces;
-    private final List<Column> columns;
     private final Column key;
+    private final long window;
+    private final Lane keys = new Lane();
 
-    Slices(List<Piece> pieces, List<Column> columns, Column key) {
+    /** @param window slices end at its multiples, where the rows of a piece divide cleanly */
+    Slices(List<Piece> pieces, Column key, long window) {
         this.pieces = pieces;
-        this.columns = columns;
         this.key = key;
+        this.window = window;
+    }
+
+    static Stream<HotBatch> wholeBlocks(Piece piece) {
+        return piece.blocks().stream().map(block -> new HotBatch(0, 0, piece.read(block), 0, block.rowCount()));
     }
 
     /** Slices of about this many rows, in order, that hold every key from the lowest on. */
@@ -40,9 +46,10 @@ final class Slices {
         for (Piece.Block block : blocks) {
             long high = block.bounds().high(key.fieldId());
             rows += high >= low ? block.rowCount() : 0;
-            if (rows >= targetRows && high < Long.MAX_VALUE) {
-                slices.add(new Slice(low, high, slices.isEmpty()));
-                low = high + 1;
+            if (rows >= targetRows && high < Long.MAX_VALUE - window) {
+                long next = high + (window - Math.floorMod(high, window));
+                slices.add(new Slice(low, next - 1, slices.isEmpty()));
+                low = next;
                 rows = 0;
             }
         }
@@ -50,10 +57,9 @@ final class Slices {
         return slices;
     }
 
-    /** Blocks that lie within the slice are not copied, so these are valid only while the pieces are held. */
-    List<ColumnBatch> rowsOf(Slice slice) {
-        List<ColumnBatch> batches = new ArrayList<>();
-        BatchBuilder part = new BatchBuilder(columns);
+    /** Nothing is copied, so these are valid only while the pieces are held. */
+    List<HotBatch> rowsOf(Slice slice) {
+        List<HotBatch> runs = new ArrayList<>();
         for (Piece piece : pieces) {
             for (Piece.Block block : piece.blocks()) {
                 Bounds bounds = block.bounds();
@@ -61,37 +67,31 @@ final class Slices {
                 long high = bounds.high(key.fieldId());
                 boolean hasNulls = bounds.mayHaveNulls(key.fieldId());
                 if (low >= slice.low && high <= slice.high && (slice.withNulls || !hasNulls)) {
-                    batches.add(piece.read(block));
+                    runs.add(new HotBatch(0, 0, piece.read(block), 0, block.rowCount()));
                 } else if ((high >= slice.low && low <= slice.high) || (slice.withNulls && hasNulls)) {
-                    copy(piece.read(block), slice, part);
-                    if (part.rowCount() > 0) {
-                        batches.add(part.build());
-                    }
+                    addRuns(piece.read(block), slice, runs);
                 }
             }
         }
-        return batches;
+        return runs;
     }
 
-    private void copy(ColumnBatch block, Slice slice, BatchBuilder out) {
-        ColumnVector keys = block.column(block.indexOf(key.fieldId()));
-        for (int from = 0; from < block.rowCount(); from++) {
+    private void addRuns(ColumnBatch block, Slice slice, List<HotBatch> runs) {
+        keys.reset(block.rowCount(), false);
+        keys.add(block.column(block.indexOf(key.fieldId())), 0, block.rowCount());
+        for (int from = 0; from < keys.size; from++) {
             int to = from;
-            while (to < block.rowCount() && holds(slice, keys, to)) {
+            while (to < keys.size && holds(slice, to)) {
                 to++;
             }
-            for (int index = 0; to > from && index < columns.size(); index++) {
-                out.column(index).addRows(block.column(index), from, to);
+            if (to > from) {
+                runs.add(new HotBatch(0, 0, block, from, to));
             }
             from = to;
         }
     }
 
-    private static boolean holds(Slice slice, ColumnVector keys, int row) {
-        if (keys.isNull(row)) {
-            return slice.withNulls;
-        }
-        long value = Bounds.valueAt(keys, row);
-        return value >= slice.low && value <= slice.high;
+    private boolean holds(Slice slice, int row) {
+        return keys.nulls.get(row) ? slice.withNulls : keys.words[row] >= slice.low && keys.words[row] <= slice.high;
     }
 }

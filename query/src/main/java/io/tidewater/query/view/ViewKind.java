@@ -6,15 +6,18 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
-import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.sql.plan.ViewPlan;
+import io.tidewater.query.sql.tree.Parser;
+import io.tidewater.query.sql.tree.Select;
 import io.tidewater.query.stage.Candidates;
 import io.tidewater.query.stage.Expiry;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceKind;
 import io.tidewater.query.stage.PieceWriter;
 import io.tidewater.query.stage.Selection;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import java.time.temporal.ChronoUnit;
@@ -25,13 +28,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
 public final class ViewKind implements PieceKind {
-    private static final Limits LIMITS = new Limits(64 << 20, 16_000_000, 512 << 20);
-    private static final long SLICE_ROWS = 500_000;
+    private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20);
+    private static final long SLICE_ROWS = 100_000;
     private static final long COMPILE_MILLIS = 30_000;
     private static final String INPUT = "input_rows";
 
-    /** The layout with its SQL, which is printed once because the engine finds prepared statements by their text. */
-    private record Compiled(ViewLayout layout, String buildSql, String mergeSql) {}
+    /**
+     * One of the two statements that make pieces.
+     *
+     * @param sql printed once, because the engine finds prepared statements by their text
+     * @param rollup the same statement without DuckDB, if it is simple enough
+     */
+    private record Step(String sql, @Nullable Rollup rollup) {}
+
+    private record Compiled(ViewLayout layout, Step build, Step merge) {}
 
     private final Engine engine;
     private final ViewCompiler compiler;
@@ -65,14 +75,32 @@ public final class ViewKind implements PieceKind {
     private Compiled compiled() {
         Compiled known = compiled;
         if (known == null) {
-            ViewLayout layout = new ViewLayouts(engine, compiler).of(table, view, Deadline.afterMillis(COMPILE_MILLIS));
+            Deadline deadline = Deadline.afterMillis(COMPILE_MILLIS);
+            ViewLayout layout = new ViewLayouts(engine, compiler).of(table, view, deadline);
+            ViewPlan plan = layout.stored();
             known = new Compiled(
                     layout,
-                    layout.ordered(layout.stored().partialSql(INPUT)),
-                    layout.ordered(layout.stored().mergeSql(INPUT)));
+                    step(plan.partialSql(INPUT), plan.tableColumns(), layout, deadline),
+                    step(plan.mergeSql(INPUT), plan.partialColumns(), layout, deadline));
             compiled = known;
         }
         return known;
+    }
+
+    private Step step(String sql, List<Column> inputs, ViewLayout layout, Deadline deadline) {
+        Select select = (Select) new Parser(engine).parse(sql, deadline).body();
+        return new Step(layout.ordered(sql), Rollups.recognize(select, inputs, layout));
+    }
+
+    /** Makes the stored columns from the table's, if the view is simple enough. */
+    @Nullable
+    Rollup buildRollup() {
+        return compiled().build.rollup;
+    }
+
+    @Nullable
+    Rollup mergeRollup() {
+        return compiled().merge.rollup;
     }
 
     @Override
@@ -98,31 +126,38 @@ public final class ViewKind implements PieceKind {
 
     @Override
     public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
-        run(compiled().buildSql, rows, out, deadline);
+        Rollup rollup = buildRollup();
+        boolean done = rollup != null
+                && rows instanceof Input.TableRows live
+                && live.files().isEmpty()
+                && live.floor() == null
+                && rollup.run(live.hot(), true, out::addInOrder);
+        if (!done) {
+            run(compiled().build.sql, rows, out, deadline);
+        }
     }
 
     @Override
     public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) {
         Column key = layout().leadingKey();
         if (key == null) {
-            List<ColumnBatch> all = pieces.stream()
-                    .flatMap(piece -> piece.blocks().stream().map(piece::read))
-                    .toList();
-            mergeRows(all, out, deadline);
+            mergeRows(pieces.stream().flatMap(Slices::wholeBlocks).toList(), out, deadline);
             return;
         }
-        Slices slices = new Slices(pieces, pieceColumns(table), key);
+        ViewLayout.TimeKey time = layout().timeKey();
+        Slices slices = new Slices(pieces, key, time == null ? 1 : time.window());
         long lowest = expiry.fieldId() == key.fieldId() ? expiry.lowestKept() : Long.MIN_VALUE;
         for (Slices.Slice slice : slices.plan(lowest, SLICE_ROWS)) {
             mergeRows(slices.rowsOf(slice), out, deadline);
         }
     }
 
-    private void mergeRows(List<ColumnBatch> partials, PieceWriter out, Deadline deadline) {
-        if (!partials.isEmpty()) {
+    private void mergeRows(List<HotBatch> partials, PieceWriter out, Deadline deadline) {
+        Rollup rollup = mergeRollup();
+        if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, true, out::addInOrder))) {
             run(
-                    compiled().mergeSql,
-                    new Input.Batches(Results.columnsOf(pieceColumns(table)), partials),
+                    compiled().merge.sql,
+                    new Input.TableRows(pieceColumns(table), partials, List.of(), null),
                     out,
                     deadline);
         }

@@ -1,6 +1,7 @@
 package io.tidewater.query.view;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.stage.Bounds;
 import java.util.ArrayList;
@@ -17,15 +18,37 @@ import org.jspecify.annotations.Nullable;
  */
 record ViewLayout(
         ViewPlan stored, List<Column> shown, @Nullable TimeKey timeKey) {
-    private static final long MIN_WINDOW_SECONDS = 3_600;
-    private static final int BUCKETS_PER_WINDOW = 60;
+    private static final int MIN_WINDOW_BITS = 6;
 
     /**
      * A key that is never after its rows' time.
      *
      * @param widthMicros each row's time is less than this after it. It is 0 if the key is the time itself
      */
-    record TimeKey(Column column, long widthMicros) {}
+    record TimeKey(Column column, long widthMicros) {
+        /** The step from one bucket to the next, in the column's unit: microseconds or days. */
+        long step() {
+            return Math.max(1, widthMicros);
+        }
+
+        /** A window holds 2 to this power of buckets: at least 64 of them, and at least an hour. */
+        int windowBits() {
+            long perHour = isDate() ? 1 : Math.ceilDiv(TimeUnit.HOURS.toMicros(1), step());
+            return Math.max(MIN_WINDOW_BITS, Long.SIZE - Long.numberOfLeadingZeros(perHour - 1));
+        }
+
+        long window() {
+            return step() << windowBits();
+        }
+
+        private double windowSeconds() {
+            return isDate() ? TimeUnit.DAYS.toSeconds(window()) : window() / 1e6;
+        }
+
+        private boolean isDate() {
+            return column.type().kind() == ColumnType.Kind.DATE;
+        }
+    }
 
     /**
      * Rows are ordered by a window of time, then by group, then by time. So the bounds of a piece's blocks leave one or two
@@ -35,9 +58,7 @@ record ViewLayout(
         List<String> order = new ArrayList<>();
         List<Column> keys = new ArrayList<>(stored.partialColumns().subList(0, stored.keyCount()));
         if (timeKey != null) {
-            long windowSeconds = Math.max(
-                    MIN_WINDOW_SECONDS, BUCKETS_PER_WINDOW * TimeUnit.MICROSECONDS.toSeconds(timeKey.widthMicros));
-            order.add("floor(epoch(%s) / %d)".formatted(timeKey.column.name(), windowSeconds));
+            order.add("floor(epoch(%s) / %s)".formatted(timeKey.column.name(), timeKey.windowSeconds()));
             keys.remove(timeKey.column);
             keys.add(timeKey.column);
         }

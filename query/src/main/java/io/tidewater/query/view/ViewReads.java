@@ -9,12 +9,14 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.query.sql.extension.Views;
+import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.stage.Concatenation;
 import io.tidewater.query.stage.Expiry;
 import io.tidewater.query.stage.PieceReader;
 import io.tidewater.query.stage.RawRows;
 import io.tidewater.query.stage.Selection;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,33 +38,50 @@ public final class ViewReads implements Views {
         Cut cut = read.cut();
         long storageId = ViewKind.storageId(read.table(), read.view());
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
-        ViewLayout layout = pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind ? kind.layout() : null;
-        ViewLayout.TimeKey key = layout == null ? null : layout.timeKey();
+        ViewKind kind = pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind running ? running : null;
+        if (kind == null) {
+            return withRawRows(read, pieces.withoutPieces(cut, columns, deadline), RawRows.Shortcut.NONE, deadline);
+        }
+        ViewLayout layout = kind.layout();
+        ViewLayout.TimeKey key = layout.timeKey();
         boolean hasFloor = cut.retentionFloorMicros() != Cut.NO_FLOOR
                 && read.table().timeColumn().isPresent();
-        if (layout == null || (hasFloor && key == null)) {
-            return withRawRows(read, pieces.withoutPieces(cut, columns, deadline), deadline);
+        if (hasFloor && key == null) {
+            return withRawRows(read, pieces.withoutPieces(cut, columns, deadline), shortcut(kind), deadline);
         }
         Expiry expiry = Expiry.of(key == null ? null : key.column(), cut.retentionFloorMicros());
         Selection selection = new Selection(layout.shown(), read.keyFilters(), expiry, null);
         PieceReader.Read kept = pieces.read(storageId, cut, selection, columns, deadline);
-        Concatenation rows = withRawRows(read, kept, deadline);
+        Concatenation rows = withRawRows(read, kept, shortcut(kind), deadline);
         if (hasFloor && key != null && key.widthMicros() > 0) {
             rows.add(() -> bucketAcrossFloor(read, layout, key, kept.uncovered(), deadline));
         }
         return rows;
     }
 
-    private Concatenation withRawRows(Read read, PieceReader.Read kept, Deadline deadline) {
-        Statement partials = Statement.of(read.plan().partialSql(RawRows.INPUT));
+    private static RawRows.Shortcut shortcut(ViewKind kind) {
+        Rollup rollup = kind.buildRollup();
+        ViewLayout layout = kind.layout();
+        if (rollup == null || !layout.shown().equals(layout.stored().partialColumns())) {
+            return RawRows.Shortcut.NONE;
+        }
+        return (rows, result) -> rollup.run(
+                rows.stream()
+                        .map(batch -> new HotBatch(0, 0, batch, 0, batch.rowCount()))
+                        .toList(),
+                false,
+                result);
+    }
+
+    private Concatenation withRawRows(Read read, PieceReader.Read kept, RawRows.Shortcut shortcut, Deadline deadline) {
+        ViewPlan plan = read.plan();
+        RawRows.Work work = new RawRows.Work(
+                Statement.of(plan.partialSql(RawRows.INPUT)),
+                shortcut,
+                plan.tableColumns(),
+                kept.rows().columns());
         return new Concatenation(kept.rows())
-                .add(() -> raw.compute(
-                        partials,
-                        read.cut(),
-                        kept.uncovered(),
-                        read.plan().tableColumns(),
-                        read.rowFilters(),
-                        deadline));
+                .add(() -> raw.compute(work, read.cut(), kept.uncovered(), read.rowFilters(), deadline));
     }
 
     /** Pieces give only the buckets that start at the floor or later. These are the kept rows of the one before. */
@@ -88,6 +107,8 @@ public final class ViewReads implements Views {
         PositionRanges covered = PositionRanges.between(new long[cut.partitionCount()], cut.positions())
                 .minus(uncovered);
         Statement statement = new Statement(sql, List.of(cut.retentionFloorMicros()), Map.of());
-        return raw.compute(statement, cut, covered, layout.stored().tableColumns(), filters, deadline);
+        RawRows.Work work = new RawRows.Work(
+                statement, RawRows.Shortcut.NONE, layout.stored().tableColumns(), Results.columnsOf(layout.shown()));
+        return raw.compute(work, cut, covered, filters, deadline);
     }
 }
