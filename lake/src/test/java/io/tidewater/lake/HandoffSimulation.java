@@ -76,6 +76,11 @@ final class HandoffSimulation {
         final Garbage garbage = new Garbage(SETTINGS.graceMillis());
         final MergePolicy policy = new MergePolicy(SETTINGS);
         Root base = head;
+
+        /** Every call ends in an answer or a timeout, so a repeated change must not push out its twin's reply. */
+        void enqueue(Change change, LongConsumer reply) {
+            waiting.merge(change, reply, LongConsumer::andThen);
+        }
     }
 
     private final SplittableRandom random;
@@ -187,7 +192,7 @@ final class HandoffSimulation {
                     node.queue.answered(attempt, version);
                 }
             });
-            events.add(fails() ? () -> reply.accept(-1) : () -> office.waiting.put(attempt.append(), reply));
+            events.add(fails() ? () -> reply.accept(-1) : () -> office.enqueue(attempt.append(), reply));
         }
         long backlogBytes = node.leader.backlogBytes(Tables.ID);
         if (node.queue.shouldTake(new SealQueue.Load(backlogBytes, backlogBytes, 0), nowMillis)) {
@@ -258,7 +263,7 @@ final class HandoffSimulation {
                 office.garbage.add(next.retired(), next.root().version());
                 batch.values().forEach(reply -> reply.accept(next.root().version()));
             } else if (!givenUp) {
-                batch.forEach(office.waiting::putIfAbsent);
+                batch.forEach(office::enqueue);
             }
         });
     }
@@ -290,7 +295,7 @@ final class HandoffSimulation {
     }
 
     private void submit(Office office, Change change) {
-        events.add(() -> office.waiting.put(change, _ -> {}));
+        events.add(() -> office.enqueue(change, _ -> {}));
     }
 
     private void sweep(Office office) {
