@@ -1,5 +1,9 @@
 package io.tidewater.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -8,37 +12,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
-import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
-import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 /** Which packages may know of which. */
 class DependencyRulesTest {
-    private static final JavaClasses CLASSES =
-            new ClassFileImporter().withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS).importPackages("io.tidewater");
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.tidewater");
 
     @Test
     void thePartsOfANodeMeetOnlyThroughTheContracts() {
         var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of("core", "spi", "control", "log", "objects", "lake", "query", "server", "client", "bench", "store", "check")) {
+        for (String module : List.of(
+                "core", "spi", "control", "log", "objects", "lake", "query", "server", "client", "bench", "store",
+                "check")) {
             layers = layers.layer(module).definedBy("io.tidewater." + module + "..");
         }
         for (String part : List.of("control", "log", "objects", "lake", "query")) {
             layers = layers.whereLayer(part).mayOnlyAccessLayers("core", "spi");
         }
-        layers.whereLayer("core").mayNotAccessAnyLayer()
-                .whereLayer("store").mayNotAccessAnyLayer()
-                .whereLayer("check").mayNotAccessAnyLayer()
-                .whereLayer("spi").mayOnlyAccessLayers("core")
-                .whereLayer("client").mayOnlyAccessLayers("core")
-                .whereLayer("bench").mayOnlyAccessLayers("core", "client")
+        layers.whereLayer("core")
+                .mayNotAccessAnyLayer()
+                .whereLayer("store")
+                .mayNotAccessAnyLayer()
+                .whereLayer("check")
+                .mayNotAccessAnyLayer()
+                .whereLayer("spi")
+                .mayOnlyAccessLayers("core")
+                .whereLayer("client")
+                .mayOnlyAccessLayers("core")
+                .whereLayer("bench")
+                .mayOnlyAccessLayers("core", "client")
                 .check(CLASSES);
     }
 
     @Test
     void theServerSeesOnlyEachPartsEntry() {
-        noClasses().that().resideInAPackage("io.tidewater.server..")
-                .should().dependOnClassesThat().haveNameMatching("io\\.tidewater\\.(control|log|objects|lake|query)\\.(?!.*Part(\\$.*)?$).*")
+        noClasses()
+                .that()
+                .resideInAPackage("io.tidewater.server..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.tidewater\\.(control|log|objects|lake|query)\\.(?!.*Part(\\$.*)?$).*")
                 .check(CLASSES);
     }
 
@@ -55,18 +69,34 @@ class DependencyRulesTest {
                         "org.apache.iceberg..", "io.tidewater.lake..",
                         "org.apache.lucene..", "io.tidewater.query.search..",
                         "org.duckdb..", "io.tidewater.query.engine..")
-                .forEach((library, home) -> noClasses().that().resideOutsideOfPackage(home)
-                        .should().dependOnClassesThat().resideInAPackage(library)
+                .forEach((library, home) -> noClasses()
+                        .that()
+                        .resideOutsideOfPackage(home)
+                        .should()
+                        .dependOnClassesThat()
+                        .resideInAPackage(library)
                         .check(CLASSES));
     }
 
     @Test
     void protocolLogicHasNoClockThreadOrFileOfItsOwn() {
-        noClasses().that().resideInAnyPackage("io.tidewater.log.protocol..", "io.tidewater.log.replica..", "io.tidewater.control.plan..", "io.tidewater.control.state..")
-                .should().callMethod(System.class, "nanoTime")
-                .orShould().callMethod(System.class, "currentTimeMillis")
-                .orShould().dependOnClassesThat().belongToAnyOf(Thread.class, ThreadLocalRandom.class, Deadline.class)
-                .orShould().dependOnClassesThat().resideInAnyPackage("java.nio.file..", "java.net..")
+        noClasses()
+                .that()
+                .resideInAnyPackage(
+                        "io.tidewater.log.protocol..",
+                        "io.tidewater.log.replica..",
+                        "io.tidewater.control.plan..",
+                        "io.tidewater.control.state..")
+                .should()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class, ThreadLocalRandom.class, Deadline.class)
+                .orShould()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.nio.file..", "java.net..")
                 .check(CLASSES);
     }
 }
