@@ -26,6 +26,7 @@ import java.util.stream.Collectors;
 public final class MergePolicy {
     private static final int OLD_DAY_FAN_IN = 100;
     private static final int MAX_INPUTS = 256;
+    private static final int MAX_WAITING_FILES = 32;
 
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
     private static final long TINY_ROWS = 8_192;
@@ -97,7 +98,11 @@ public final class MergePolicy {
                 .sorted(Comparator.comparingLong(entry -> entry.file().rowCount()))
                 .toList();
         for (int count = dueCount(rest, fanIn, quietMillis); count > 0; count = dueCount(rest, fanIn, quietMillis)) {
-            jobs.add(job(root, List.copyOf(rest.subList(0, count))));
+            Job job = job(root, List.copyOf(rest.subList(0, count)));
+            if (count == rest.size() && quietMillis < QUIET_MILLIS && fillsSoon(job)) {
+                return;
+            }
+            jobs.add(job);
             rest = rest.subList(count, rest.size());
         }
         for (FileEntry lone : rest) {
@@ -109,6 +114,14 @@ public final class MergePolicy {
                 }
             }
         }
+    }
+
+    /** Whether a fast stream's large fresh files would settle below the target size, which a few more will reach. */
+    private boolean fillsSoon(Job job) {
+        return job.inputs().getFirst().day() == FileEntry.UNSPLIT
+                && !job.splitByDay()
+                && job.bytes() >= settings.settledBytes()
+                && job.bytes() / job.inputs().size() >= settings.targetFileBytes() / MAX_WAITING_FILES;
     }
 
     /** How many of these files, from the smallest on, are due to be merged. */

@@ -3,6 +3,7 @@ package io.tidewater.lake.upkeep;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
@@ -29,6 +30,7 @@ final class MergeModel {
 
     private record Running(MergePolicy.Job job, long endMillis) {}
 
+    private final int bytesPerRow;
     private final LakeSettings settings;
     private final MergePolicy policy;
     private final Root root = Root.beforeFirst(Tables.readings(1));
@@ -41,7 +43,8 @@ final class MergeModel {
     private long mergedRows;
     private final LongSummaryStatistics recentFiles = new LongSummaryStatistics();
 
-    MergeModel(String... settings) {
+    MergeModel(int bytesPerRow, String... settings) {
+        this.bytesPerRow = bytesPerRow;
         this.settings = Tables.settings(settings);
         this.policy = new MergePolicy(this.settings);
     }
@@ -120,7 +123,8 @@ final class MergeModel {
 
     private long add(Map<Integer, Long> days, int day, int level, long source, long upperMicros) {
         long rows = days.values().stream().mapToLong(Long::longValue).sum();
-        DataFile file = Tables.file(0, level, rows, Collections.min(days.keySet()) * Tables.DAY, upperMicros);
+        DataFile named = Tables.file(0, level, rows, Collections.min(days.keySet()) * Tables.DAY, upperMicros);
+        DataFile file = Keys.describe(named.key(), bytesPerRow * rows, rows, named.bounds());
         files.put(file.key(), new FileEntry(file, day, source, source));
         rowsByDay.put(file.key(), days);
         return rows;

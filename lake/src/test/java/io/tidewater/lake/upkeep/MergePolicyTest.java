@@ -15,21 +15,28 @@ class MergePolicyTest {
 
     @Test
     void aFastStreamIsRewrittenTwiceAndKeepsFewRecentFiles() {
-        MergeModel model = new MergeModel().run(1_800, 1.1, 1_200_000, 0);
+        MergeModel model = new MergeModel(8).run(1_800, 1.1, 1_200_000, 0);
         assertThat(model.rewrites()).isLessThanOrEqualTo(2);
         assertThat(model.recentFiles()).isLessThan(25);
     }
 
     @Test
+    void aFastStreamOfWideRowsGoesToFullSizeInOneRewrite() {
+        MergeModel model = new MergeModel(25).run(1_800, 1.1, 1_200_000, 0);
+        assertThat(model.rewrites()).isLessThanOrEqualTo(1);
+        assertThat(model.recentFiles()).isLessThan(40);
+    }
+
+    @Test
     void manySmallSealsAreRewrittenAboutThreeTimes() {
-        MergeModel model = new MergeModel().run(1_800, 6, 300_000, 0);
+        MergeModel model = new MergeModel(8).run(1_800, 6, 300_000, 0);
         assertThat(model.rewrites()).isLessThan(3.5);
         assertThat(model.recentFiles()).isLessThan(25);
     }
 
     @Test
     void aBackfillOfTwoWeeksIsRewrittenAboutTwiceAndTidiedAfterward() {
-        MergeModel model = new MergeModel().run(600, 6, 300_000, 2_500_000);
+        MergeModel model = new MergeModel(8).run(600, 6, 300_000, 2_500_000);
         assertThat(model.recentFiles()).isLessThan(35);
         model.run(1_200, 0, 0, 0);
         assertThat(model.rewrites()).isLessThan(2.5);
@@ -38,7 +45,7 @@ class MergePolicyTest {
 
     @Test
     void aFewDozenSmallFilesAreMergedWithinFifteenSeconds() {
-        assertThat(new MergeModel().run(4, 9, 900, 0).run(15, 0, 0, 0).fileCount())
+        assertThat(new MergeModel(8).run(4, 9, 900, 0).run(15, 0, 0, 0).fileCount())
                 .isEqualTo(1);
     }
 
