@@ -1,10 +1,12 @@
 package io.tidewater.bench;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -23,6 +25,9 @@ import picocli.CommandLine.Spec;
         description = "Loads a running cluster, checks every answer, and ends with a line of JSON.",
         sortOptions = false)
 public abstract class BenchCommand implements Callable<Integer> {
+    /** For the connections that reads use. */
+    private static final int SPARE_FILES = 100;
+
     @Spec
     private CommandSpec command;
 
@@ -79,6 +84,7 @@ public abstract class BenchCommand implements Callable<Integer> {
             shard = Shard.parse(shardText);
             verifyOptions(shard);
             workload = chooseWorkload(shard);
+            verifyFileLimit(workload);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }
@@ -126,6 +132,16 @@ public abstract class BenchCommand implements Callable<Integer> {
         require(threads > 0, "--threads must be positive");
         require(shard.count() == 1 || seed != null, "--shard needs a --seed, the same for all shards");
         require(shard.count() == 1 || !drop, "--drop cannot be used with --shard");
+    }
+
+    private static void verifyFileLimit(Workload workload) {
+        if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+            long free = system.getMaxFileDescriptorCount() - system.getOpenFileDescriptorCount() - SPARE_FILES;
+            require(
+                    workload.connections() <= free,
+                    "The producers need %d connections, and this process may open %d; raise 'ulimit -n', or use --scale or --shard"
+                            .formatted(workload.connections(), free));
+        }
     }
 
     private Workload chooseWorkload(Shard shard) {

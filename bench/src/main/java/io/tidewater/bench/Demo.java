@@ -28,7 +28,9 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A short tour: streams a small {@code halyard}, follows one write through every stage, and checks the answers. */
 public final class Demo {
-    private static final double SCALE = 0.01;
+    /** The nodes and the store share this machine, and most of a cold JVM's time goes to compiling. */
+    private static final double SCALE = Runtime.getRuntime().availableProcessors() >= 8 ? 0.01 : 0.002;
+
     private static final int SECONDS = 14;
     private static final long PAUSE_MILLIS = 7_000;
     /** The followed rows belong to a meter and a feeder that the stream does not have, and its checks leave out. */

@@ -42,6 +42,17 @@ public record Workload(
                 .sum();
     }
 
+    /** At most this many are opened for writing. */
+    public int connections() {
+        int count = 0;
+        for (TableSpec table : tables) {
+            for (StreamSpec stream : table.streams()) {
+                count += Math.max(stream.producers(), stream.coverPartitions() ? table.partitions() : 0);
+            }
+        }
+        return count;
+    }
+
     /** Everything grows or shrinks together, so each producer and partition works about as before. */
     public Workload scaled(double factor) {
         return with(table -> table.resized(new Resize(factor, factor, factor)));
