@@ -65,6 +65,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
     private final FileSpool.Budget spoolBudget;
     private final LongAdder statements;
     private final long database;
+    private final ExtraThreads extraThreads;
 
     public DuckEngine(NodeContext node) {
         Path directory = node.directory().resolve("engine").toAbsolutePath();
@@ -85,7 +86,12 @@ public final class DuckEngine implements Engine, AutoCloseable {
                         .stackSize(STACK_BYTES)
                         .daemon()
                         .factory());
-        database = open(options(node, spill, spillBytes / 2));
+        long memoryBytes = node.settings().get(MEMORY_BYTES);
+        memoryBytes = memoryBytes == 0 ? node.memoryBytes() / 4 : memoryBytes;
+        int width = node.settings().get(THREADS);
+        width = width == 0 ? Math.clamp(memoryBytes / BYTES_PER_THREAD, 1, Math.min(node.cores(), 16)) : width;
+        database = open(options(memoryBytes, width, spill, spillBytes / 2));
+        extraThreads = new ExtraThreads(database, width - 1, threads);
         withSession(session -> {
             session.command("SET GLOBAL TimeZone = 'UTC'");
             session.command("SET GLOBAL Calendar = 'gregorian'");
@@ -184,7 +190,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
     private void withSession(Consumer<Session> work) {
         Session session = idle.pollFirst();
         if (session == null) {
-            session = new Session(database);
+            session = new Session(database, extraThreads);
         }
         try {
             work.accept(session);
@@ -195,13 +201,10 @@ public final class DuckEngine implements Engine, AutoCloseable {
         }
     }
 
-    private static Map<String, String> options(NodeContext node, Path spill, long spillBytes) {
-        long memoryBytes = node.settings().get(MEMORY_BYTES);
-        memoryBytes = memoryBytes == 0 ? node.memoryBytes() / 4 : memoryBytes;
-        int threads = node.settings().get(THREADS);
-        threads = threads == 0 ? Math.clamp(memoryBytes / BYTES_PER_THREAD, 1, Math.min(node.cores(), 16)) : threads;
+    private static Map<String, String> options(long memoryBytes, int threads, Path spill, long spillBytes) {
         return Map.ofEntries(
                 Map.entry("threads", Integer.toString(threads)),
+                Map.entry("external_threads", Integer.toString(threads)),
                 Map.entry("async_threads", "0"),
                 Map.entry("pin_threads", "off"),
                 Map.entry("memory_limit", memoryBytes + "B"),

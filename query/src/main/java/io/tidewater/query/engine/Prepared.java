@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,9 +38,19 @@ final class Prepared implements AutoCloseable {
                     "\\$(?<number>\\d++)"),
             Pattern.DOTALL);
 
-    private final long handle;
+    /** {@code duckdb_pending_state}. */
+    private static final int READY = 0;
 
-    Prepared(long connection, String sql) {
+    private static final int FAILED = 2;
+    private static final int WAITING = 3;
+    private static final long MIN_WAIT_NANOS = 50_000;
+    private static final long MAX_WAIT_NANOS = 2_000_000;
+
+    private final long handle;
+    private final ExtraThreads extraThreads;
+
+    Prepared(long connection, String sql, ExtraThreads extraThreads) {
+        this.extraThreads = extraThreads;
         if (sql.indexOf('\0') >= 0) {
             throw new TidewaterException(ErrorCode.INVALID_SQL, "SQL text cannot hold a NUL character");
         }
@@ -108,19 +119,21 @@ final class Prepared implements AutoCloseable {
             @Nullable List<ResultColumn> declared,
             Consumer<List<ResultColumn>> onColumns,
             Consumer<ColumnBatch> onBatch) {
-        try (Arena arena = Arena.ofConfined()) {
+        try (Arena arena = Arena.ofConfined();
+                ExtraThreads.Claim help = extraThreads.new Claim()) {
             bind(parameters, arena);
             MemorySegment result = arena.allocate(Duck.RESULT);
             try {
-                if (Duck.failed(Duck.EXECUTE_PREPARED_STREAMING.call(handle, result.address()))) {
-                    throw DuckErrors.of(Duck.text(Duck.RESULT_ERROR.call(result.address())));
-                }
+                start(result.address(), help, arena);
                 List<ResultColumn> columns = columnsOf(result.address(), declared);
                 if (columns == null) {
                     return false;
                 }
                 onColumns.accept(columns);
-                fetch(result, new VectorReader(columns), onBatch);
+                fetch(result, new VectorReader(columns), batch -> {
+                    help.consider();
+                    onBatch.accept(batch);
+                });
                 return true;
             } finally {
                 Duck.DESTROY_RESULT.call(result.address());
@@ -131,6 +144,29 @@ final class Prepared implements AutoCloseable {
     @Override
     public void close() {
         Duck.DESTROY_PREPARE.destroy(handle);
+    }
+
+    /** Works until the first rows are ready. DuckDB's own loop for this would spin while other threads have the tasks. */
+    private void start(long result, ExtraThreads.Claim help, Arena arena) {
+        MemorySegment out = arena.allocate(JAVA_LONG);
+        int state = Duck.failed(Duck.PENDING_PREPARED_STREAMING.call(handle, out.address())) ? FAILED : WAITING;
+        long pending = out.get(JAVA_LONG, 0);
+        try {
+            for (long waitNanos = 0; state != READY && state != FAILED; ) {
+                LockSupport.parkNanos(waitNanos);
+                state = (int) Duck.PENDING_EXECUTE_TASK.call(pending);
+                waitNanos = state == WAITING ? Math.clamp(2 * waitNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS) : 0;
+                help.consider();
+            }
+            if (state == FAILED) {
+                throw DuckErrors.of(Duck.text(Duck.PENDING_ERROR.call(pending)));
+            }
+            if (Duck.failed(Duck.EXECUTE_PENDING.call(pending, result))) {
+                throw DuckErrors.of(Duck.text(Duck.RESULT_ERROR.call(result)));
+            }
+        } finally {
+            Duck.DESTROY_PENDING.call(out.address());
+        }
     }
 
     private void bind(ColumnBatch parameters, Arena arena) {

@@ -27,10 +27,12 @@ final class Session implements AutoCloseable {
 
     private final long connection;
     private final long handle;
+    private final ExtraThreads extraThreads;
     private final SequencedMap<Object, Prepared> kept = new LinkedHashMap<>();
     private volatile Bindings bindings = NO_INPUTS;
 
-    Session(long database) {
+    Session(long database, ExtraThreads extraThreads) {
+        this.extraThreads = extraThreads;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment out = arena.allocate(JAVA_LONG);
             if (Duck.failed(Duck.CONNECT.call(database, out.address()))) {
@@ -64,7 +66,7 @@ final class Session implements AutoCloseable {
     }
 
     void command(String sql) {
-        try (Prepared prepared = new Prepared(connection, sql)) {
+        try (Prepared prepared = new Prepared(connection, sql, extraThreads)) {
             prepared.execute(Parameters.toRow(List.of()), null, _ -> {}, _ -> {});
         }
     }
@@ -85,7 +87,7 @@ final class Session implements AutoCloseable {
     }
 
     Engine.Description describe(String sql, List<? extends @Nullable Object> given) {
-        try (Prepared prepared = new Prepared(connection, sql)) {
+        try (Prepared prepared = new Prepared(connection, sql, extraThreads)) {
             List<ResultColumn> types = prepared.parameterTypes();
             List<@Nullable Object> values = new ArrayList<>(given);
             values.addAll(Collections.nCopies(Math.max(0, types.size() - values.size()), null));
@@ -132,7 +134,7 @@ final class Session implements AutoCloseable {
         Object key = shape == null ? null : List.of(sql, shape);
         Prepared prepared = kept.remove(key);
         if (prepared == null) {
-            prepared = new Prepared(connection, sql);
+            prepared = new Prepared(connection, sql, extraThreads);
         }
         try {
             work.accept(prepared);
