@@ -10,7 +10,8 @@ import java.util.function.Consumer;
 
 /** What watches a stretch of load. Each method runs until its end. */
 final class Monitor {
-    private static final long LAG_PERIOD_NANOS = Timeline.SECOND_NANOS / 4;
+    private static final long MARK_PERIOD_NANOS = Timeline.SECOND_NANOS / 50;
+    private static final long POLL_PERIOD_NANOS = Timeline.SECOND_NANOS / 4;
     private static final long PROGRESS_PERIOD_NANOS = 5 * Timeline.SECOND_NANOS;
 
     private final Scoreboard board;
@@ -23,13 +24,15 @@ final class Monitor {
 
     void watchLag(TableLoad load) throws InterruptedException {
         StageLags lags = new StageLags(load.ledger(), load.spec(), board.startNanos);
-        for (long due = board.startNanos;
-                due < board.endNanos;
-                due = Math.max(due + LAG_PERIOD_NANOS, Timeline.now())) {
+        long pollNanos = board.startNanos;
+        for (long due = board.startNanos; due < board.endNanos; due = Timeline.now() + MARK_PERIOD_NANOS) {
             Timeline.sleepUntil(due);
             long now = Timeline.now();
-            lags.mark(now);
-            lags.update(watermarksOf(load), now).forEach((stage, lag) -> board.recordLag(stage, now, lag));
+            lags.mark(now, now >= pollNanos);
+            if (now >= pollNanos) {
+                pollNanos = Math.max(pollNanos + POLL_PERIOD_NANOS, now);
+                lags.update(watermarksOf(load), now).forEach((stage, lag) -> board.recordLag(stage, now, lag));
+            }
         }
     }
 

@@ -20,7 +20,10 @@ public final class StageLags {
     /** Beyond this many, moments are not kept, and a stage that is so far behind seems further behind still. */
     private static final int MAX_MOMENTS = 2_400;
 
-    private record Moment(long nanos, long[] acknowledged) {}
+    /** Older moments are thinned to those at which the watermarks were asked for. */
+    private static final long DETAIL_NANOS = 2_000_000_000;
+
+    private record Moment(long nanos, long[] acknowledged, boolean polled) {}
 
     private final Ledger ledger;
     private final TableSpec table;
@@ -35,10 +38,10 @@ public final class StageLags {
         table.laterStages().forEach(stage -> passedNanos.put(stage, nowNanos));
     }
 
-    /** Notes what is acknowledged now. Call it just before asking for the watermarks. */
-    public void mark(long nowNanos) {
+    /** Notes what is acknowledged now. {@code polled} says that the watermarks are about to be asked for. */
+    public void mark(long nowNanos, boolean polled) {
         if (moments.size() < MAX_MOMENTS) {
-            moments.add(new Moment(nowNanos, ledger.acknowledged().snapshot()));
+            moments.add(new Moment(nowNanos, ledger.acknowledged().snapshot(), polled));
         }
     }
 
@@ -54,7 +57,8 @@ public final class StageLags {
         passedNanos.replaceAll(this::lastPassed);
         passedNanos.forEach((stage, passed) -> lags.put(stage, markNanos - passed));
         long passedByAll = markNanos - Collections.max(lags.values());
-        moments.removeIf(moment -> moment.nanos() - passedByAll <= 0);
+        moments.removeIf(moment ->
+                moment.nanos() - passedByAll <= 0 || (!moment.polled() && markNanos - moment.nanos() > DETAIL_NANOS));
         return lags;
     }
 

@@ -152,9 +152,9 @@ class LedgerTest {
         StageLags lags = new StageLags(ledger, spec, 0);
         write(5);
         long[] first = positions.clone();
-        lags.mark(100);
+        lags.mark(100, false);
         write(5);
-        lags.mark(300);
+        lags.mark(300, true);
 
         assertThat(lags.update(durableAt(first), 300)).containsEntry("durable", 200L);
         assertThat(lags.update(durableAt(positions), 300)).containsEntry("durable", 0L);
