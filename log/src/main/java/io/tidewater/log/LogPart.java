@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 
 /** A node's logs and hot tier. */
@@ -38,13 +39,21 @@ public final class LogPart implements AutoCloseable {
     private final LogNode node;
     private final QueuedLogs logs;
     private final HotLog hot;
+    private final NodeSurroundings world;
 
-    private LogPart(LogThread thread, FileDisk disk, LogNode node, QueuedLogs logs, HotLog hot) {
+    private LogPart(
+            NodeContext context,
+            Cluster cluster,
+            LogThread thread,
+            FileDisk disk,
+            LogNode node,
+            NodeSurroundings world) {
         this.thread = thread;
         this.disk = disk;
         this.node = node;
-        this.logs = logs;
-        this.hot = hot;
+        this.world = world;
+        this.logs = new QueuedLogs(context, thread, node, world);
+        this.hot = new HotLog(cluster, thread, node, world);
     }
 
     /** Returns at once. The log is read back in the background, and meanwhile the node leads and follows nothing. */
@@ -66,12 +75,7 @@ public final class LogPart implements AutoCloseable {
                 world,
                 new SplittableRandom(context.runId()),
                 context.metrics());
-        LogPart part = new LogPart(
-                thread,
-                disk,
-                node,
-                new QueuedLogs(context, thread, node, world),
-                new HotLog(cluster, thread, node, world));
+        LogPart part = new LogPart(context, cluster, thread, disk, node, world);
         part.publish(context.metrics(), limits);
         thread.start(node);
         context.peers().serve(NodeSurroundings.PING, part::receive);
@@ -100,6 +104,11 @@ public final class LogPart implements AutoCloseable {
 
     public SealSource sealSource() {
         return hot;
+    }
+
+    /** Makes compaction debt count in admission. By table ID, the source gives the files that wait; it must not block. */
+    public void watchCompaction(LongToIntFunction unmergedFiles) {
+        world.watchCompaction(unmergedFiles);
     }
 
     /** Completes with the cause if the log stops for good, as after a failed fsync. Only a new process can go on. */

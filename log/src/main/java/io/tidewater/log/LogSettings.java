@@ -23,18 +23,26 @@ final class LogSettings {
             "log.max_unreplicated_bytes",
             "64MiB",
             "The most that a node may have accepted and not yet replicated, and so the most that its failure can lose.");
+    static final Setting<Integer> UNMERGED_FILES = Setting.count(
+            "log.max_unmerged_files",
+            1_000,
+            "How many of a table's files may wait for compaction, for each node in the cluster, before writes to it are refused.");
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
             3_000,
             "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. 0 turns that off.");
 
-    static final List<Setting<?>> ALL = List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, LINGER_MICROS);
+    static final List<Setting<?>> ALL =
+            List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, UNMERGED_FILES, LINGER_MICROS);
 
     private static final long MIN_BUDGET_BYTES = 1 << 20;
 
     /** At 20 to 30 bytes for each record, the index then takes at most about a tenth of the node's memory. */
     private static final int MEMORY_BYTES_PER_RECORD = 256;
+
+    /** A bigger message would keep the follower from starting on it, and be a humongous object there. */
+    private static final int MESSAGE_BYTES = 256 << 10;
 
     private LogSettings() {}
 
@@ -53,6 +61,8 @@ final class LogSettings {
                 context.memoryBytes() / 6,
                 // A power of two, so that files can still be recycled when the budget differs a little after a restart.
                 (int) Long.highestOneBit(Math.clamp(budget / 8, 1 << 20, 64 << 20)),
+                Math.max(1, settings.get(UNMERGED_FILES)),
+                MESSAGE_BYTES,
                 Position.ROLLOVER_INDEX);
     }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,8 @@ final class NodeSurroundings implements Surroundings {
     private final Executor logThread;
     private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
 
+    private volatile LongToIntFunction unmergedFiles = _ -> 0;
+
     NodeSurroundings(
             Peers peers,
             Cluster cluster,
@@ -54,6 +57,10 @@ final class NodeSurroundings implements Surroundings {
         this.durableTables = durableTables;
         this.storeKnownDown = storeKnownDown;
         this.logThread = logThread;
+    }
+
+    void watchCompaction(LongToIntFunction source) {
+        unmergedFiles = source;
     }
 
     void onProgress(LongConsumer listener) {
@@ -116,6 +123,11 @@ final class NodeSurroundings implements Surroundings {
     @Override
     public boolean storeKnownDown() {
         return storeKnownDown.getAsBoolean();
+    }
+
+    @Override
+    public int unmergedFiles(long tableId) {
+        return unmergedFiles.applyAsInt(tableId);
     }
 
     @Override

@@ -123,10 +123,11 @@ final class QueuedLogs implements PartitionLogs {
     }
 
     private @Nullable Problem check(String producer, long queueLimitBytes) {
-        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES) {
+        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES || hasLoneSurrogate(producer)) {
             return refusal(
                     ErrorCode.INVALID_REQUEST,
-                    "A producer's name may take at most %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+                    "A producer's name must be Unicode text of at most %d bytes"
+                            .formatted(WriteRequest.MAX_PRODUCER_BYTES));
         }
         if (!thread.isRunning()) {
             return stopped();
@@ -137,6 +138,16 @@ final class QueuedLogs implements PartitionLogs {
                     .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(50, 150));
         }
         return null;
+    }
+
+    /** Such a name would be stored as another. */
+    private static boolean hasLoneSurrogate(String name) {
+        for (int at = 0; at < name.length(); at += Character.charCount(name.codePointAt(at))) {
+            if (Character.getType(name.codePointAt(at)) == Character.SURROGATE) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Problem stopped() {

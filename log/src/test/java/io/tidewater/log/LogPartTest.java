@@ -21,8 +21,11 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.HotRows;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +97,42 @@ class LogPartTest {
         Problem late = problem(write("a", 1));
         assertThat(late.code()).isEqualTo(ErrorCode.FENCED);
         assertThat(late.generation()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesMalformedRequestsAndCarriesOn() {
+        List<WriteRequest> malformed = List.of(
+                new WriteRequest(TABLE, 0, "p", -1, 0, Level.REPLICATED, 30_000, Batches.counting(0, 1)),
+                new WriteRequest(TABLE, 0, "p", 0, Integer.MAX_VALUE, Level.REPLICATED, 30_000, Batches.counting(0, 1)),
+                new WriteRequest(TABLE, 0, "p".repeat(257), 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, 1)),
+                new WriteRequest(TABLE, 0, "p\ud800", 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, 1)));
+
+        assertThat(malformed)
+                .allMatch(request ->
+                        problem(cluster.log("a").logs().append(request)).code() == ErrorCode.INVALID_REQUEST);
+        assertThat(problem(await("a", at(1))).code()).isEqualTo(ErrorCode.INVALID_TOKEN);
+        assertThat(write("a", 0).join().position()).isEqualTo(at(ROWS));
+    }
+
+    @Test
+    void stopsRatherThanSealRowsThatTheDiskHasDamaged() throws IOException {
+        write("a", 0).join();
+        try (Stream<Path> files = Files.list(folder.resolve("a/log"))) {
+            for (Path file :
+                    files.filter(path -> path.toString().endsWith(".wal")).toList()) {
+                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    channel.write(ByteBuffer.wrap(new byte[] {-1, -1}), 4_000);
+                }
+            }
+        }
+
+        assertThat(catchThrowable(() -> cluster.seal("a", _ -> {}))).hasMessageContaining("checksum");
+        assertThat(cluster.log("a").whenFailed().join()).hasMessageContaining("cannot be read");
+        cluster.crash("a");
+        cluster.start("a");
+        cluster.elect(_ -> "a");
+        cluster.awaitSettled();
+        assertHolds("a", 1);
     }
 
     @Test

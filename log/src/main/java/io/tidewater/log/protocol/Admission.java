@@ -35,6 +35,7 @@ final class Admission {
         DISK_FULL(ErrorCode.OVERLOADED, "its disk is full"),
         BACKLOG(ErrorCode.OVERLOADED, "too many rows are waiting for the object store (hot.max_bytes)"),
         FOLLOWERS(ErrorCode.OVERLOADED, "the partition's other replicas have no room"),
+        COMPACTION(ErrorCode.OVERLOADED, "too many of the table's files are waiting for compaction"),
         REPLICATION(ErrorCode.OVERLOADED, "too many rows are waiting to be replicated");
 
         final ErrorCode code;
@@ -90,11 +91,15 @@ final class Admission {
         double own = budgetFill() + added;
         double followers = leadership.followerFill(now) + added;
         double unreplicated = replicationFill() + Math.min(0.5, (double) bytes / limits.unreplicatedBytes());
-        if (Math.max(own, Math.max(followers, unreplicated)) > SHARED) {
+        double compaction = leadership.partition.table.compactionFill;
+        if (Math.max(Math.max(own, followers), Math.max(unreplicated, compaction)) > SHARED) {
             double allowed = local.shares().allowedFill(producer, table, bytes);
             if (own > allowed || followers > allowed) {
                 Cause cause = own > allowed ? Cause.BACKLOG : Cause.FOLLOWERS;
                 return refuse(cause, millisToDrain(Math.max(own, followers) - allowed, now));
+            }
+            if (compaction > allowed) {
+                return refuse(Cause.COMPACTION, MAX_HINT_MILLIS);
             }
             if (unreplicated > allowed) {
                 return refuse(Cause.REPLICATION, 2 * MIN_HINT_MILLIS);

@@ -8,6 +8,8 @@ package io.tidewater.log.protocol;
  * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
  * @param windowBytes of durable records that are kept for queries and for followers that lag
  * @param residentBytes of the log's files that stay mapped in
+ * @param unmergedFiles of one table, for each node in the cluster
+ * @param messageBytes about the most that one message of a stream carries
  * @param rolloverIndex at which a leader asks for a new epoch
  */
 public record Limits(
@@ -17,4 +19,6 @@ public record Limits(
         long windowBytes,
         long residentBytes,
         int segmentBytes,
+        int unmergedFiles,
+        int messageBytes,
         long rolloverIndex) {}

@@ -13,10 +13,7 @@ import java.util.Set;
  */
 final class Link {
     /** The most that may be on its way or unsynced. Beyond it a slow follower falls behind, and delays nobody. */
-    private static final long WINDOW_BYTES = 16 << 20;
-
-    /** A bigger message would keep the follower from starting on it, and be a humongous object there. */
-    private static final int MESSAGE_BYTES = 256 << 10;
+    private static final long WINDOW_MESSAGES = 64;
 
     /** A reconnect also breaks the other parts' calls to the peer, so it is not repeated sooner than this. */
     private static final long RECONNECT_MILLIS = 10_000;
@@ -173,13 +170,14 @@ final class Link {
 
     /** Sends what the window allows. Feeds take turns, so one that is catching up does not hold back the others. */
     void pump() {
-        while (session != 0 && !ready.isEmpty() && sent - acknowledged < WINDOW_BYTES) {
+        int messageBytes = local.limits().messageBytes();
+        while (session != 0 && !ready.isEmpty() && sent - acknowledged < WINDOW_MESSAGES * messageBytes) {
             List<Item> items = new ArrayList<>();
             int bytes = 0;
-            while (!ready.isEmpty() && bytes < MESSAGE_BYTES) {
+            while (!ready.isEmpty() && bytes < messageBytes) {
                 Feed feed = ready.removeFirst();
                 feed.queued = false;
-                bytes += feed.fill(items, MESSAGE_BYTES - bytes);
+                bytes += feed.fill(items, messageBytes - bytes);
             }
             if (!items.isEmpty()) {
                 push(items, bytes);

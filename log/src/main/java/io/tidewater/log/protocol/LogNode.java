@@ -71,7 +71,7 @@ public final class LogNode {
         partitions = new Partitions(local, reader);
         leaders = new Leaders(local, partitions);
         recoveries = new Recoveries(local, partitions, leaders);
-        trimmer = new Trimmer(wal, local.backlog(), limits.windowBytes(), limits.segmentBytes());
+        trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
         admission = new Admission(local, leaders, trimmer, metrics);
         sequencer = new Sequencer(local, admission, metrics);
         tickedMillis = local.now();
@@ -229,6 +229,11 @@ public final class LogNode {
         if (now - upkeepMillis >= UPKEEP_MILLIS) {
             upkeepMillis = now;
             local.wal().tick(now, local.limits().residentBytes());
+            double maxFiles = (double) local.limits().unmergedFiles()
+                    * partitions.state().members().size();
+            partitions
+                    .tables()
+                    .forEach(table -> table.compactionFill = local.world().unmergedFiles(table.id) / maxFiles);
         }
         reportCaughtUp();
     }

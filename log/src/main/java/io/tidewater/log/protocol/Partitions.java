@@ -48,6 +48,10 @@ final class Partitions {
         return member == null ? Member.State.DOWN : member.state();
     }
 
+    Collection<Table> tables() {
+        return tables.values();
+    }
+
     Collection<Partition> all() {
         return held.values();
     }

@@ -31,6 +31,9 @@ public interface Surroundings {
 
     boolean storeKnownDown();
 
+    /** How many of a table's files wait for compaction. */
+    int unmergedFiles(long tableId);
+
     /** See {@link io.tidewater.spi.log.HotTier#onProgress}. */
     void progressed(long tableId);
 }

@@ -11,6 +11,9 @@ final class Table {
     final Usage usage = new Usage();
     List<Assignment> assignments;
 
+    /** The share of its budget for files that wait for compaction that is in use. */
+    double compactionFill;
+
     Table(long id, List<Assignment> assignments) {
         this.id = id;
         this.assignments = assignments;

@@ -8,19 +8,20 @@ import java.util.List;
 
 /** A replica's side of a recovery: answers one {@link Message.Ask}. What it leaves unanswered is asked again. */
 final class Witness {
-    /** About the most that one answer carries. */
-    private static final long MAX_BYTES = 4 << 20;
+    /** A fetch has one answer under way at a time, so that is as big as this many messages of a stream. */
+    private static final long MESSAGES_PER_ANSWER = 16;
 
     private final Local local;
     private final Partitions partitions;
     private final long askerRunId;
     private final List<Item> answers = new ArrayList<>();
-    private long bytes;
+    private long roomBytes;
 
     private Witness(Local local, Partitions partitions, long askerRunId) {
         this.local = local;
         this.partitions = partitions;
         this.askerRunId = askerRunId;
+        this.roomBytes = MESSAGES_PER_ANSWER * local.limits().messageBytes();
     }
 
     static void answer(Local local, Partitions partitions, String asker, long askerRunId, List<Item> items) {
@@ -47,20 +48,20 @@ final class Witness {
     private void fetch(Item item, Item.Fetch fetch, Replica replica) {
         boolean hasTarget = replica.isWhole() && replica.last().equals(fetch.target());
         add(item, new Item.Fetched(fetch.ticket(), hasTarget));
-        if (!hasTarget || bytes >= MAX_BYTES) {
+        if (!hasTarget || roomBytes <= 0) {
             return;
         }
         long sent = replica.sharedWith(fetch.log());
         if (sent < 0) {
             MemorySegment snapshot = replica.snapshot().encode();
             add(item, new Item.Install(snapshot));
-            bytes += snapshot.byteSize();
+            roomBytes -= snapshot.byteSize();
             sent = replica.durableNumber();
         }
-        while (sent < replica.lastNumber() && bytes < MAX_BYTES) {
+        while (sent < replica.lastNumber() && roomBytes > 0) {
             LogRecord record = replica.read(++sent);
             add(item, new Item.Append(record));
-            bytes += record.sizeBytes();
+            roomBytes -= record.sizeBytes();
         }
     }
 

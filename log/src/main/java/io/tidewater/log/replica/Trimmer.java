@@ -18,13 +18,15 @@ public final class Trimmer {
 
     private final Wal wal;
     private final Backlog backlog;
+    private final long budgetBytes;
     private final long windowBytes;
     private final long segmentBytes;
 
     /** The oldest segment can go once the log is synced to here; -1 while it is still in use. */
     private long releasedAt = -1;
 
-    public Trimmer(Wal wal, Backlog backlog, long windowBytes, long segmentBytes) {
+    public Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
+        this.budgetBytes = budgetBytes;
         this.wal = wal;
         this.backlog = backlog;
         this.windowBytes = windowBytes;
@@ -59,14 +61,16 @@ public final class Trimmer {
     }
 
     private boolean release(int segment, Collection<Replica> replicas) {
+        // Waiting for the seal is cheaper, until far more would be freed than copied or the disk's budget is at stake.
+        int gain = wal.sizeBytes() > 2 * budgetBytes ? 2 : 16;
         List<Replica> stragglers = new ArrayList<>();
         long movedBytes = 0;
         for (Replica replica : replicas) {
             if (replica.holdsUp(segment)) {
                 stragglers.add(replica);
                 movedBytes += replica.backlogBytes();
-                // Waiting for the seal is cheaper, until far more would be freed than copied.
-                if (replica.backlogBytes() > MAX_MOVED_BYTES || unneededBytes() < 2 * (allowanceBytes() + movedBytes)) {
+                if (replica.backlogBytes() > MAX_MOVED_BYTES
+                        || unneededBytes() < 2 * allowanceBytes() + gain * movedBytes) {
                     return false;
                 }
             }

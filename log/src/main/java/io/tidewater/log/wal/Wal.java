@@ -162,7 +162,8 @@ public final class Wal {
 
     /** Like {@link #read}, for bytes that are about to be copied: damage on this disk must not spread. */
     public MemorySegment readVerified(long location, int payloadBytes) {
-        if (open == null || open.number() != segmentOf(location)) {
+        // Pages that are not synced yet cannot have been read back from the disk.
+        if (location < synced) {
             segment(segmentOf(location)).verify(location);
         }
         return read(location, payloadBytes);

@@ -83,6 +83,18 @@ class BudgetTest {
     }
 
     @Test
+    void compactionDebtGivesRefusalsUntilItIsPaid() {
+        Scene scene = new Scene(1);
+        scene.lake.unmergedFiles = 301;
+        scene.scheduler.runFor(300);
+        assertThat(scene.write(0, 1, Level.REPLICATED).problem().message()).contains("compaction");
+
+        scene.lake.unmergedFiles = 200;
+        scene.scheduler.runFor(300);
+        assertThat(scene.write(0, 1, Level.REPLICATED).problem()).isNull();
+    }
+
+    @Test
     void aSlowOrFullFollowerDelaysNoAcknowledgment() {
         Scene scene = new Scene(1);
         scene.node(1).disk.maxSyncMillis = 2_000;

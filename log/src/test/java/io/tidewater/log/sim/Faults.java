@@ -2,6 +2,7 @@ package io.tidewater.log.sim;
 
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ final class Faults {
     private final ModelLake lake;
     private final List<Runnable> mix = new ArrayList<>();
     private SimNode damaged;
+    private boolean writtenOff;
     private boolean active = true;
 
     /** With {@code plannedOnly}, nothing fails, and leaders and replicas just move. */
@@ -35,6 +37,10 @@ final class Faults {
                 this::cutOneWay,
                 this::isolateLeader,
                 this::starveFollower,
+                this::restartJustAfterFence,
+                this::writeOffLiveLeader,
+                this::crashLeaderDuringCatchUp,
+                this::losePowerWithSyncsPending,
                 this::garbleNetwork,
                 this::delayNews,
                 this::loseController,
@@ -99,7 +105,7 @@ final class Faults {
     }
 
     private void loseDisk() {
-        if (damaged != null && !damaged.isCaughtUp()) {
+        if (!mayLoseDisk()) {
             return;
         }
         SimNode node = scheduler.chance(0.5) ? anyNode() : world.leader(anyPartition());
@@ -133,22 +139,15 @@ final class Faults {
     /** It goes on believing that it leads, while another is named at once. One follower may still hear it. */
     private void isolateLeader() {
         int partition = anyPartition();
-        SimNode leader = world.leader(partition);
-        SimNode successor =
-                world.node(scheduler.oneOf(controller.assignment(partition).replicas()));
+        List<SimNode> cast = cast(partition);
         if (scheduler.chance(0.5)) {
-            world.isolate(leader);
+            world.isolate(cast.get(0));
         }
-        world.network.cut(leader, successor);
-        controller.unreachable.add(leader.id());
+        hideFromSuccessor(cast.get(0), cast.get(1));
         if (controller.hasQuorum) {
-            controller.declareDown(leader.id());
-            controller.elect(partition, successor.id());
+            controller.declareDown(cast.get(0).id());
+            controller.elect(partition, cast.get(1).id());
         }
-        later(() -> {
-            world.network.heal();
-            controller.unreachable.remove(leader.id());
-        });
     }
 
     /** Leaves recent rows on just two nodes, then takes the disk or the power of one. */
@@ -165,6 +164,98 @@ final class Faults {
             }
             later(world.network::heal);
         });
+    }
+
+    /** The one replica that both leaders can reach restarts at about the moment that the new one fences it. */
+    private void restartJustAfterFence() {
+        int partition = anyPartition();
+        List<SimNode> cast = cast(partition);
+        if (!controller.hasQuorum) {
+            return;
+        }
+        hideFromSuccessor(cast.get(0), cast.get(1));
+        controller.declareDown(cast.get(0).id());
+        controller.elect(partition, cast.get(1).id());
+        scheduler.after(scheduler.between(2, 14), () -> {
+            world.network.cut(cast.get(1), cast.get(2));
+            cast.get(2).kill();
+            cast.get(2).start();
+        });
+    }
+
+    /** An operator declares a leader gone that is only cut off, as the follower that gave it its lease restarts. */
+    private void writeOffLiveLeader() {
+        List<SimNode> cast = cast(anyPartition());
+        SimNode leader = cast.get(0);
+        world.network.cut(leader, cast.get(1));
+        scheduler.after(scheduler.between(500, 900), () -> {
+            later(world.network::heal);
+            if (mayLoseDisk() && controller.hasQuorum) {
+                damaged = leader;
+                writtenOff = true;
+                world.isolate(leader);
+                controller.unreachable.add(leader.id());
+                cast.get(2).kill();
+                cast.get(2).start();
+                controller.declareGone(leader.id());
+                scheduler.after(scheduler.between(500, 1_500), () -> {
+                    controller.unreachable.remove(leader.id());
+                    restart(leader, true);
+                    leader.disk.wipe();
+                    writtenOff = false;
+                });
+            }
+        });
+    }
+
+    /** Recent rows are on two nodes. One loses its disk, and the other crashes while it copies them back. */
+    private void crashLeaderDuringCatchUp() {
+        List<SimNode> cast = cast(anyPartition());
+        lake.down = true;
+        world.network.cut(cast.get(0), cast.get(2));
+        scheduler.after(scheduler.between(300, 800), () -> {
+            if (mayLoseDisk()) {
+                damaged = cast.get(1);
+                damaged.kill();
+                damaged.disk.wipe();
+                damaged.start();
+                scheduler.after(scheduler.between(0, 140), () -> restart(cast.get(0), true));
+            }
+            later(world.network::heal);
+            later(() -> lake.down = false);
+        });
+    }
+
+    private void losePowerWithSyncsPending() {
+        world.nodes.forEach(node -> node.disk.maxSyncMillis = 500);
+        scheduler.after(scheduler.between(50, 600), () -> {
+            losePowerEverywhere();
+            world.nodes.forEach(node -> node.disk.maxSyncMillis = 2);
+        });
+    }
+
+    private void hideFromSuccessor(SimNode leader, SimNode successor) {
+        world.network.cut(leader, successor);
+        controller.unreachable.add(leader.id());
+        later(() -> {
+            world.network.heal();
+            controller.unreachable.remove(leader.id());
+        });
+    }
+
+    /** The partition's leader, and then its other replicas in any order. */
+    private List<SimNode> cast(int partition) {
+        List<SimNode> cast = new ArrayList<>(controller.assignment(partition).replicas().stream()
+                .map(world::node)
+                .toList());
+        Collections.shuffle(cast, scheduler.random());
+        cast.remove(world.leader(partition));
+        cast.addFirst(world.leader(partition));
+        return cast;
+    }
+
+    private boolean mayLoseDisk() {
+        return damaged == null || (damaged.isCaughtUp() && !writtenOff);
     }
 
     private void garbleNetwork() {

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 /** Every node seals what it leads. A seal is committed, after a while, only if each of its ranges starts at the durable end. */
 public final class ModelLake implements Lake {
     public boolean down;
+    public int unmergedFiles;
     public int maxSealBytes = Integer.MAX_VALUE;
 
     /** The partitions that get sealed. */
@@ -35,6 +36,11 @@ public final class ModelLake implements Lake {
     @Override
     public boolean isDown() {
         return down;
+    }
+
+    @Override
+    public int unmergedFiles(long tableId) {
+        return unmergedFiles;
     }
 
     @Override

@@ -110,7 +110,8 @@ public final class SimDisk implements Disk {
     @Override
     public void chore(Runnable work, Runnable done) {
         Consumer<Runnable> owner = process;
-        choresDoneMillis = Math.max(choresDoneMillis, scheduler.now() + scheduler.between(0, maxSyncMillis));
+        choresDoneMillis = Math.max(
+                choresDoneMillis, scheduler.now() + scheduler.between(0, scheduler.chance(0.2) ? maxSyncMillis : 2));
         scheduler.after(
                 choresDoneMillis - scheduler.now(),
                 () -> owner.accept(() -> {

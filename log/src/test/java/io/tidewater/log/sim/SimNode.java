@@ -203,6 +203,11 @@ public final class SimNode {
         }
 
         @Override
+        public int unmergedFiles(long tableId) {
+            return world.lake.unmergedFiles(tableId);
+        }
+
+        @Override
         public void progressed(long tableId) {}
     }
 }

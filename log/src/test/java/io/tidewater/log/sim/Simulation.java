@@ -29,6 +29,8 @@ public final class Simulation {
                 scheduler.oneOf(List.of(0L, 16L << 10)),
                 1 << 20,
                 scheduler.oneOf(List.of(1 << 10, 8 << 10)),
+                100,
+                scheduler.oneOf(List.of(64, 256 << 10)),
                 scheduler.oneOf(List.of(2_000L, Position.ROLLOVER_INDEX)));
         world = new World(
                 scheduler,
