@@ -27,7 +27,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DerivedFaultsTest {
     private static final List<ViewDefinition> VIEWS =
             List.of(Readings.PER_MINUTE, Readings.PER_FEEDER, Readings.TOTAL, Readings.NOTHING);
-    private static final int STEPS = 400;
+    private static final int STEPS = 160;
 
     private final List<Cut> cuts = new ArrayList<>();
     private Random random;

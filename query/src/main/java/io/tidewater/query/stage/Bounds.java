@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,13 +40,14 @@ public final class Bounds {
     }
 
     /** A value of a column that has bounds, in their terms. */
-    public static long valueAt(ColumnVector column, int row) {
+    static long valueAt(ColumnVector column, int row) {
         ColumnType.Kind kind = column.type().kind();
         return kind == ColumnType.Kind.INTEGER || kind == ColumnType.Kind.DATE ? column.intAt(row) : column.longAt(row);
     }
 
     static Bounds of(ColumnBatch block) {
         long[] entries = new long[STRIDE * block.columnCount()];
+        long[] values = new long[block.rowCount()];
         int length = 0;
         for (int index = 0; index < block.columnCount(); index++) {
             ColumnVector column = block.column(index);
@@ -54,11 +56,11 @@ public final class Bounds {
             }
             long low = Long.MAX_VALUE;
             long high = Long.MIN_VALUE;
-            for (int row = 0; row < column.rowCount(); row++) {
-                if (!column.isNull(row)) {
-                    long value = valueAt(column, row);
-                    low = Math.min(low, value);
-                    high = Math.max(high, value);
+            read(column, values);
+            for (int from = 0; from < values.length; from++) {
+                for (int to = column.nextNull(from); from < to; from++) {
+                    low = Math.min(low, values[from]);
+                    high = Math.max(high, values[from]);
                 }
             }
             entries[length] = block.fieldId(index);
@@ -68,6 +70,19 @@ public final class Bounds {
             length += STRIDE;
         }
         return new Bounds(Arrays.copyOf(entries, length));
+    }
+
+    /** One copy is several times faster than a checked read of each value. */
+    private static void read(ColumnVector column, long[] values) {
+        if (column.type().widthBytes() == Long.BYTES) {
+            MemorySegment.copy(column.bytes(), ColumnBatch.LONG, column.valuesOffset(), values, 0, values.length);
+            return;
+        }
+        int[] narrow = new int[values.length];
+        MemorySegment.copy(column.bytes(), ColumnBatch.INT, column.valuesOffset(), narrow, 0, narrow.length);
+        for (int row = 0; row < narrow.length; row++) {
+            values[row] = narrow[row];
+        }
     }
 
     /** The bounds of both sets of rows, which have the same columns. */

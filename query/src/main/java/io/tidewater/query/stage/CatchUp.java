@@ -19,6 +19,8 @@ import java.util.function.Supplier;
  */
 final class CatchUp implements Duty.Task {
     private static final long RETRY_FAILED_MILLIS = 15_000;
+    private static final long WAIT_FOR_STORE_MILLIS = 500;
+    private static final int MAX_UNSAVED_PIECES = 4;
 
     /** Nothing tells how large a piece some rows will make, so steps start small and grow. */
     private static final int FIRST_STEP_DIVISOR = 32;
@@ -92,6 +94,10 @@ final class CatchUp implements Duty.Task {
 
     @Override
     public long run() throws IOException {
+        if (state.unsavedBytes() > MAX_UNSAVED_PIECES * limits.fullBytes()) {
+            progress = ": waiting for the store to take its pieces";
+            return WAIT_FOR_STORE_MILLIS;
+        }
         Set<Integer> due = duePartitions();
         forgetStaleBacklog(due);
         Set<Integer> unplanned = without(due, backlog.ranges());

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,6 @@ final class PieceCursor implements AutoCloseable {
     private final Deque<Part> parts = new ArrayDeque<>();
 
     private PositionRanges savedLeftOut = PositionRanges.EMPTY;
-    private PositionRanges tailCovered = PositionRanges.EMPTY;
     private @Nullable Piece current;
     private @Nullable PieceScan scan;
     private boolean closed;
@@ -66,10 +66,32 @@ final class PieceCursor implements AutoCloseable {
 
     /** Chooses the pieces and reads the first page. */
     synchronized ReadProtocol.Opened begin(long cursorId) {
+        long[] after = new long[manifest.boundary().length];
+        long[] through = new long[after.length];
+        PositionRanges tail = request.tail();
+        for (int range = 0; range < tail.size(); range++) {
+            after[tail.partition(range)] = tail.after(range);
+            through[tail.partition(range)] = tail.through(range);
+        }
+        if (manifest.version() > request.manifestVersion() && hasSavedOrMergedSince(after, through)) {
+            ReadProtocol.Page nothing = new ReadProtocol.Page(null, ReadProtocol.NO_MORE);
+            return new ReadProtocol.Opened(PositionRanges.EMPTY, PositionRanges.EMPTY, manifest, nothing);
+        }
         request.saved().forEach(this::planSaved);
-        unsaved.forEach(this::planUnsaved);
-        Manifest newer = manifest.version() > request.manifestVersion() ? manifest : null;
-        return new ReadProtocol.Opened(savedLeftOut, tailCovered, newer, next(cursorId));
+        long[] reached = after.clone();
+        unsaved.forEach(piece -> planUnsaved(piece, reached, through));
+        return new ReadProtocol.Opened(savedLeftOut, PositionRanges.between(after, reached), null, next(cursorId));
+    }
+
+    /** The chain no longer has what was saved, and replaced pieces have left the cache. */
+    private boolean hasSavedOrMergedSince(long[] after, long[] through) {
+        for (int partition = 0; partition < after.length; partition++) {
+            if (through[partition] > after[partition] && manifest.boundary()[partition] != after[partition]) {
+                return true;
+            }
+        }
+        Set<String> keys = manifest.keys();
+        return !request.saved().stream().allMatch(piece -> keys.contains(piece.key()));
     }
 
     private void planSaved(Manifest.Entry entry) {
@@ -89,16 +111,18 @@ final class PieceCursor implements AutoCloseable {
         }
     }
 
-    private void planUnsaved(Piece piece) {
-        PositionRanges outside = piece.ranges().minus(request.tail());
-        if (piece.floorMicros() > request.floorMicros() || !(outside.isEmpty() || divisible)) {
-            return;
+    /** A piece is used only if it goes on exactly from what is covered so far, so there can be no gap or overlap. */
+    private void planUnsaved(Piece piece, long[] reached, long[] through) {
+        PositionRanges used = piece.ranges();
+        if (divisible) {
+            used = used.intersect(PositionRanges.between(reached, through));
         }
-        PositionRanges used =
-                outside.isEmpty() ? piece.ranges() : piece.ranges().minus(outside);
-        tailCovered = tailCovered.plus(used);
-        if (!used.isEmpty() && request.selection().mayMatch(piece.bounds())) {
-            parts.add(new Part(piece::retain, outside.isEmpty() ? null : used));
+        if (piece.floorMicros() <= request.floorMicros()
+                && !used.isEmpty()
+                && used.liesWithin(through)
+                && Chain.advance(reached, used)
+                && request.selection().mayMatch(piece.bounds())) {
+            parts.add(new Part(piece::retain, used.equals(piece.ranges()) ? null : used));
         }
     }
 

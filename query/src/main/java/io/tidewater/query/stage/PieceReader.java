@@ -115,13 +115,13 @@ public final class PieceReader {
         /** Null if it should be planned again. */
         @Nullable
         Read run(PieceRows rows, boolean isLast) {
-            Map<String, ReadProtocol.Open> requests = plan();
+            Map<String, ReadProtocol.Open> requests = plan(isLast ? ReadProtocol.FINAL_PLAN : manifest.version());
             Map<String, CompletableFuture<ReadProtocol.Opened>> replies = new HashMap<>();
             requests.forEach((node, request) -> replies.put(
                     node, parts.node().peers().call(node, ReadProtocol.OPEN, request, deadline.remainingMillis())));
             PositionRanges uncovered = tail;
             boolean whole = true;
-            boolean savedSince = false;
+            boolean stale = false;
             for (var entry : requests.entrySet()) {
                 ReadProtocol.Open request = entry.getValue();
                 ReadProtocol.Opened opened = await(entry.getKey(), Objects.requireNonNull(replies.get(entry.getKey())));
@@ -138,17 +138,16 @@ public final class PieceReader {
                 Manifest newer = opened.newer();
                 if (newer != null) {
                     stage.learn(newer);
-                    PositionRanges moved = PositionRanges.between(manifest.boundary(), newer.boundary());
-                    savedSince |= !moved.intersect(request.tail()).isEmpty();
+                    stale = true;
                 }
             }
             if (!whole) {
                 stage.reloadManifest();
             }
-            return whole && (isLast || !savedSince) ? new Read(rows, uncovered) : null;
+            return whole && !stale ? new Read(rows, uncovered) : null;
         }
 
-        private Map<String, ReadProtocol.Open> plan() {
+        private Map<String, ReadProtocol.Open> plan(long manifestVersion) {
             ClusterState state = parts.cluster().state();
             TablePlacement table = state.table(cut.tableId());
             Owners owners = Owners.of(state, failed, parts.node().nodeId());
@@ -167,7 +166,7 @@ public final class PieceReader {
                     node,
                     new ReadProtocol.Open(
                             stage.id(),
-                            manifest.version(),
+                            manifestVersion,
                             savedByNode.getOrDefault(node, List.of()),
                             limit,
                             ranges.build(),

@@ -8,6 +8,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.parquet.RowFilter;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -21,6 +22,7 @@ final class PieceScan {
     private final Candidates candidates;
     private final @Nullable PositionRanges only;
     private @Nullable RowFilter filter;
+    private int[] rows = new int[0];
     private int nextBlock;
 
     /** @param only if given, just the rows at these positions, which the piece must record */
@@ -38,10 +40,10 @@ final class PieceScan {
             if (selection.mayMatch(block.bounds())
                     && candidates.firstFrom(block.firstRow()) < block.firstRow() + block.rowCount()) {
                 ColumnBatch batch = piece.read(block);
-                int[] rows = new int[block.rowCount()];
-                int count = select(block, batch, rows);
+                rows = rows.length < block.rowCount() ? new int[block.rowCount()] : rows;
+                int count = select(block, batch);
                 for (int index = 0; count > 0 && index < out.columnCount(); index++) {
-                    copy(batch, rows, count, out.column(index));
+                    copy(batch, count, out.column(index));
                 }
                 return true;
             }
@@ -49,7 +51,7 @@ final class PieceScan {
         return false;
     }
 
-    private int select(Piece.Block block, ColumnBatch batch, int[] rows) {
+    private int select(Piece.Block block, ColumnBatch batch) {
         int count = 0;
         int end = block.firstRow() + block.rowCount();
         for (int row = candidates.firstFrom(block.firstRow()); row < end; row = candidates.firstFrom(row + 1)) {
@@ -59,13 +61,13 @@ final class PieceScan {
         Expiry expiry = selection.expiry();
         if (expiry.mayRemoveSome(block.bounds()) && batch.indexOf(expiry.fieldId()) >= 0) {
             ColumnVector time = batch.column(batch.indexOf(expiry.fieldId()));
-            count = keep(rows, count, row -> expiry.keeps(time, row));
+            count = keep(count, row -> expiry.keeps(time, row));
         }
         PositionRanges ranges = only;
         if (ranges != null) {
             ColumnVector partitions = batch.column(batch.indexOf(Column.PARTITION.fieldId()));
             ColumnVector positions = batch.column(batch.indexOf(Column.POSITION.fieldId()));
-            count = keep(rows, count, row -> ranges.contains(partitions.intAt(row), positions.longAt(row)));
+            count = keep(count, row -> ranges.contains(partitions.intAt(row), positions.longAt(row)));
         }
         return count;
     }
@@ -82,7 +84,7 @@ final class PieceScan {
         return filter;
     }
 
-    private static int keep(int[] rows, int count, IntPredicate wanted) {
+    private int keep(int count, IntPredicate wanted) {
         int kept = 0;
         for (int index = 0; index < count; index++) {
             if (wanted.test(rows[index])) {
@@ -92,7 +94,7 @@ final class PieceScan {
         return kept;
     }
 
-    private void copy(ColumnBatch batch, int[] rows, int count, ColumnBuilder out) {
+    private void copy(ColumnBatch batch, int count, ColumnBuilder out) {
         int index = batch.indexOf(out.column().fieldId());
         if (index < 0) {
             if (out.column().fieldId() <= piece.lastFieldId()) {
@@ -107,6 +109,11 @@ final class PieceScan {
             return;
         }
         ColumnVector source = batch.column(index);
+        ColumnType type = source.type();
+        if (count < batch.rowCount() && type.equals(out.column().type()) && Bounds.areKeptFor(type)) {
+            copyWholeNumbers(source, count, out);
+            return;
+        }
         for (int first = 0; first < count; ) {
             int last = first;
             while (last + 1 < count && rows[last + 1] == rows[last] + 1) {
@@ -114,6 +121,20 @@ final class PieceScan {
             }
             out.addRows(source, rows[first], rows[last] + 1);
             first = last + 1;
+        }
+    }
+
+    /** A search's hits are scattered, and for one value a copy of a run costs several times more than this. */
+    private void copyWholeNumbers(ColumnVector source, int count, ColumnBuilder out) {
+        boolean narrow = source.type().widthBytes() == Integer.BYTES;
+        for (int index = 0; index < count; index++) {
+            if (source.isNull(rows[index])) {
+                out.addNull();
+            } else if (narrow) {
+                out.addInt(source.intAt(rows[index]));
+            } else {
+                out.addLong(source.longAt(rows[index]));
+            }
         }
     }
 }

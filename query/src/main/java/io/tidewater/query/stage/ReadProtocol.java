@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** How a query's coordinator reads pieces on the nodes that hold them. */
 final class ReadProtocol {
     /**
-     * @param manifestVersion of the manifest that the coordinator planned with
+     * @param manifestVersion of the manifest that the coordinator planned with, or {@link #FINAL_PLAN}
      * @param saved the saved pieces to read
      * @param cut the cut's positions if a saved piece may pass them
      * @param tail the ranges after that manifest's boundary to read from unsaved pieces
@@ -28,7 +28,7 @@ final class ReadProtocol {
     /**
      * @param savedLeftOut what lies within the cut of the saved pieces that could not be used
      * @param tailCovered the part of the tail that the rows stand for
-     * @param newer the node's manifest, if it is newer than the coordinator's
+     * @param newer the node's manifest, if that has made this node's share of the plan stale. Nothing was read then
      */
     record Opened(
             PositionRanges savedLeftOut,
@@ -42,6 +42,9 @@ final class ReadProtocol {
     record Cursor(long id) {}
 
     static final long NO_MORE = 0;
+
+    /** Newer than any manifest: the node reads what it can, however old the plan. */
+    static final long FINAL_PLAN = Long.MAX_VALUE;
 
     static final Method<Open, Opened> OPEN = Method.of(610, "read pieces", Method.Lane.BULK, Open.class, Opened.class);
     static final Method<Cursor, Page> NEXT = Method.of(611, "read on", Method.Lane.BULK, Cursor.class, Page.class);

@@ -43,7 +43,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         this.kind = binding.kind();
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
-        this.state = new StageState(reachedBefore);
+        this.state = new StageState(reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts);

@@ -31,6 +31,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final Workers workers = new Workers();
     private final Keeper.Shared shared;
     private final PieceReader reader;
+    private final Sweeper sweeper;
     private final Duty sweeping;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
@@ -47,7 +48,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), largeMerges);
         this.reader = new PieceReader(parts, this::find);
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
-        Sweeper sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
+        this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping = new Duty("Deleting dropped views and indexes", workers, 0, sweeper);
     }
 
@@ -92,6 +93,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
             for (Stage stage : old.stages.values()) {
                 if (!kept.containsValue(stage)) {
                     stage.close();
+                    workers.runSoon(() -> stage.state().manifest().pieces().forEach(shared.saved()::forget));
+                    sweeper.expectLateUploads();
                     dropped = true;
                 }
             }

@@ -4,6 +4,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ final class StageState {
     private boolean loaded;
     private boolean closed;
     private final Chain chain;
+    private final Executor closer;
 
     /** The furthest that the chain has ever reached. Reads stay exact while a chain that was cut back is made again. */
     private final long[] reached;
@@ -22,8 +24,12 @@ final class StageState {
 
     private long incarnation;
 
-    /** @param reachedBefore the progress of the stage that this one rebuilds, or zeros */
-    StageState(long[] reachedBefore) {
+    /**
+     * @param reachedBefore the progress of the stage that this one rebuilds, or zeros
+     * @param closer closes pieces, which takes the disk, for callers that must not wait
+     */
+    StageState(long[] reachedBefore, Executor closer) {
+        this.closer = closer;
         this.manifest = Manifest.empty(reachedBefore.length);
         this.chain = new Chain(manifest.boundary());
         this.reached = reachedBefore.clone();
@@ -52,6 +58,12 @@ final class StageState {
         return chain.links();
     }
 
+    synchronized long unsavedBytes() {
+        return chain.links().stream()
+                .mapToLong(link -> link.piece().sizeBytes())
+                .sum();
+    }
+
     /** Returns whether the manifest was news. */
     boolean learn(Manifest heard) {
         List<Piece> dropped;
@@ -64,7 +76,7 @@ final class StageState {
             dropped = chain.rebase(heard.boundary());
             raiseReached();
         }
-        dropped.forEach(Piece::close);
+        release(dropped);
         return true;
     }
 
@@ -94,7 +106,7 @@ final class StageState {
                 dropped = chain.keepOnly(partition -> !lost[partition]);
             }
         }
-        dropped.forEach(Piece::close);
+        release(dropped);
         return gained;
     }
 
@@ -120,7 +132,7 @@ final class StageState {
         synchronized (this) {
             dropped = chain.replace(run, merged);
         }
-        dropped.forEach(Piece::close);
+        release(dropped);
     }
 
     /** The links' pieces for the caller to close, or null if some have left the chain. */
@@ -141,10 +153,14 @@ final class StageState {
     }
 
     /** What remains to be done in the chosen partitions, up to these positions. */
-    PositionRanges backlog(long[] replicated, IntPredicate partitions) {
-        synchronized (this) {
-            return PositionRanges.between(chain.ends(), replicated)
-                    .onlyPartitions(partition -> leads(partition) && partitions.test(partition));
+    synchronized PositionRanges backlog(long[] replicated, IntPredicate partitions) {
+        return PositionRanges.between(chain.ends(), replicated)
+                .onlyPartitions(partition -> leads(partition) && partitions.test(partition));
+    }
+
+    private void release(List<Piece> dropped) {
+        if (!dropped.isEmpty()) {
+            closer.execute(() -> dropped.forEach(Piece::close));
         }
     }
 
@@ -161,6 +177,6 @@ final class StageState {
             closed = true;
             dropped = chain.keepOnly(_ -> false);
         }
-        dropped.forEach(Piece::close);
+        release(dropped);
     }
 }

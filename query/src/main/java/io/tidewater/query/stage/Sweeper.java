@@ -5,6 +5,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 
 /**
@@ -18,6 +19,7 @@ final class Sweeper implements Duty.Task {
     private final Listing listing;
     private final BiPredicate<ClusterState, StageId> isDefined;
     private final long waitMillis;
+    private final AtomicBoolean lateUploads = new AtomicBoolean();
 
     Sweeper(Cluster cluster, Listing listing, BiPredicate<ClusterState, StageId> isDefined, long waitMillis) {
         this.cluster = cluster;
@@ -26,12 +28,17 @@ final class Sweeper implements Duty.Task {
         this.waitMillis = waitMillis;
     }
 
+    /** Uploads that were under way at a drop may land after the next run, so one more must follow it. */
+    void expectLateUploads() {
+        lateUploads.set(true);
+    }
+
     @Override
     public long run() {
         List<StageId> dropped = storedStages();
         dropped.removeIf(stage -> isDefined.test(cluster.state(), stage));
         if (dropped.isEmpty()) {
-            return Duty.SLEEP;
+            return lateUploads.getAndSet(false) ? waitMillis : Duty.SLEEP;
         }
         Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
         ClusterState current = deadline.await(cluster.refresh(deadline));
@@ -40,7 +47,6 @@ final class Sweeper implements Duty.Task {
                 listing.delete(listing.keys(stage));
             }
         }
-        // An upload that was under way at the drop may still land.
         return waitMillis;
     }
 

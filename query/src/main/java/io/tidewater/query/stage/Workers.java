@@ -2,6 +2,7 @@ package io.tidewater.query.stage;
 
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,6 +31,15 @@ final class Workers implements AutoCloseable {
 
     ExecutorService pool() {
         return pool;
+    }
+
+    /** For clean-up: after {@link #close} the task runs on the caller's thread. */
+    void runSoon(Runnable task) {
+        try {
+            pool.execute(task);
+        } catch (RejectedExecutionException _) {
+            task.run();
+        }
     }
 
     /** After {@link #close} the task never runs. */

@@ -1,0 +1,185 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.InProcessCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Views and search through SQL, on whole nodes. */
+class ViewsAndSearchTest {
+    private static final List<String> WORDS = List.of("oil", "leak", "Transformér", "pole", "fuse", "变压器");
+    private static final String PER_MINUTE =
+            "SELECT date_trunc('minute', ts) AS minute, feeder, sum(wh) AS wh, count(*) AS n FROM %s GROUP BY 1, 2";
+
+    @TempDir
+    static Path directory;
+
+    private static InProcessCluster cluster;
+
+    private final Random random = new Random(1);
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = new InProcessCluster(directory, Map.of("view.step", "10ms", "view.save_interval", "100ms"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void viewsAndIndexesOfHistoryStayExactThroughARestart() {
+        createTable("readings", "");
+        await(write("readings", "durable"), "durable");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW load AS " + PER_MINUTE.formatted("readings"));
+        cluster.sql(1, "CREATE SEARCH INDEX words ON readings (note)");
+        String first =
+                cluster.sql(2, "SELECT count(*) FROM readings").get("cut").asText();
+        JsonNode viewAtFirst = rowsAt(first, "FROM load ORDER BY ALL");
+        for (int round = 0; round < 6; round++) {
+            if (round == 2) {
+                cluster.stop(2);
+            } else if (round == 4) {
+                cluster.start(2);
+                cluster.awaitServing(2);
+            }
+            List<String> tokens = write("readings", round % 2 == 0 ? "durable" : "replicated");
+            assertExact("readings", "load");
+            await(tokens, "view:load");
+            await(tokens, "index:words");
+            assertExact("readings", "load");
+        }
+        assertThat(rowsAt(first, "FROM load ORDER BY ALL"))
+                .isEqualTo(viewAtFirst)
+                .isNotEmpty();
+    }
+
+    @Test
+    void viewsAndIndexesApplyTheRetentionFloor() {
+        createTable("recent", ", retention = '20 days'");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW recent_load AS " + PER_MINUTE.formatted("recent"));
+        String latest = "SELECT feeder, count(*) AS n, max(ts) AS latest FROM recent GROUP BY feeder";
+        cluster.sql(0, "CREATE MATERIALIZED VIEW latest AS " + latest);
+        cluster.sql(0, "CREATE SEARCH INDEX recent_words ON recent (note)");
+        List<String> tokens = write("recent", "durable");
+        List.of("view:recent_load", "view:latest", "index:recent_words").forEach(stage -> await(tokens, stage));
+
+        assertExact("recent", "recent_load");
+        assertSame("FROM latest", latest);
+        assertThat(cluster.sql(0, "SELECT sum(n) FROM latest").at("/rows/0/0").asInt())
+                .isBetween(400, 799);
+    }
+
+    @Test
+    void matchesWorksAnywhereAndResultsCanBeRankedAndHighlighted() {
+        cluster.sql(0, "CREATE TABLE notes (id INTEGER, note TEXT) WITH (partitions = 2)");
+        cluster.sql(0, "CREATE SEARCH INDEX notes_text ON notes (note)");
+        cluster.sql(
+                0,
+                "INSERT INTO notes VALUES (1, 'Oil on a <pole>'), (2, 'oil leak, more oil'), (3, NULL), (4, 'fuse')");
+
+        assertThat(
+                        rows(
+                                "SELECT id, snippet(note, 'oil') FROM notes WHERE matches(note, 'oil') ORDER BY score(note, 'oil') DESC"))
+                .isEqualTo(
+                        "[[2,\"<mark>oil</mark> leak, more <mark>oil</mark>\"],[1,\"<mark>Oil</mark> on a &lt;pole&gt;\"]]");
+        assertThat(rows("SELECT id FROM notes WHERE NOT matches(note, 'oil')")).isEqualTo("[[4]]");
+        assertThat(rows("SELECT id FROM notes WHERE matches(note, 'leak') OR id = 3 ORDER BY 1"))
+                .isEqualTo("[[2],[3]]");
+        assertThat(rows("SELECT matches(note, 'fuse') FROM notes ORDER BY id"))
+                .isEqualTo("[[false],[false],[null],[true]]");
+        assertThat(
+                        rows(
+                                "SELECT w, id FROM (VALUES ('pol*'), ('fuze~1')) s(w) JOIN notes ON matches(note, w) ORDER BY id"))
+                .isEqualTo("[[\"pol*\",1],[\"fuze~1\",4]]");
+        assertThat(rows("SELECT id FROM notes WHERE matches(note, NULL)")).isEqualTo("[]");
+        JsonNode error = cluster.post(
+                        0, "/v1/sql", Map.of("sql", "FROM notes WHERE matches(note, $1)", "params", List.of("oil (")))
+                .error(400, "INVALID_SQL");
+        assertThat(error.get("message").asText()).contains("position 6");
+    }
+
+    private void createTable(String name, String options) {
+        cluster.sql(
+                0,
+                "CREATE TABLE %s (ts TIMESTAMP, feeder INTEGER, wh BIGINT, note TEXT) WITH (partitions = 8, time = 'ts'%s)"
+                        .formatted(name, options));
+    }
+
+    /** 800 rows of the last 30 days, over several partitions. */
+    private List<String> write(String table, String level) {
+        List<String> tokens = new ArrayList<>();
+        LocalDateTime now = LocalDateTime.now(ZoneOffset.UTC).withNano(0);
+        for (int batch = 0; batch < 8; batch++) {
+            String lines = IntStream.range(0, 100)
+                    .mapToObj(_ -> "{\"ts\": \"%s\", \"feeder\": %d, \"wh\": %d, \"note\": \"%s %s\"}"
+                            .formatted(
+                                    now.minusSeconds(random.nextInt(random.nextBoolean() ? 600 : 30 * 86_400)),
+                                    random.nextInt(5),
+                                    random.nextLong(),
+                                    WORDS.get(random.nextInt(WORDS.size())),
+                                    WORDS.get(random.nextInt(WORDS.size()))))
+                    .collect(Collectors.joining("\n"));
+            String query =
+                    "producer=p%d&sequence=0&level=%s".formatted(random.nextLong(), batch == 7 ? level : "replicated");
+            tokens.add(cluster.write(0, table, query, lines).ok().get("token").asText());
+        }
+        return tokens;
+    }
+
+    private static void await(List<String> tokens, String stage) {
+        eventually(() -> cluster.post(0, "/v1/wait", Map.of("tokens", tokens, "stage", stage))
+                        .status()
+                == 200);
+    }
+
+    private static void assertExact(String table, String view) {
+        String definition = PER_MINUTE.formatted(table);
+        assertSame("FROM " + view, definition);
+        String lately = " WHERE feeder = 3 AND minute >= (SELECT max(ts) FROM %s) - INTERVAL 5 MINUTE".formatted(table);
+        assertSame("FROM " + view + lately, "FROM (" + definition + ")" + lately);
+        assertSame("FROM " + view + " WHERE feeder IN (1, 4)", "FROM (" + definition + ") WHERE feeder IN (1, 4)");
+        String rows = "SELECT _partition, _position, * FROM " + table + " WHERE feeder < 4 AND ";
+        assertSame(
+                rows + "matches(note, 'transformer -oil')",
+                rows + "note LIKE '%Transformér%' AND note NOT LIKE '%oil%'");
+    }
+
+    /** In one query, so at one cut. */
+    private static void assertSame(String left, String right) {
+        JsonNode counts = cluster.sql(1, """
+                        WITH l AS (%s), r AS (%s)
+                        SELECT (SELECT count(*) FROM (FROM l EXCEPT ALL FROM r)), (SELECT count(*) FROM l), (SELECT count(*) FROM r)
+                        """.formatted(left, right)).at("/rows/0");
+        assertThat(counts.get(0).asInt()).as(left).isZero();
+        assertThat(counts.get(1).asInt())
+                .as(left)
+                .isPositive()
+                .isEqualTo(counts.get(2).asInt());
+    }
+
+    private static String rows(String sql) {
+        return cluster.sql(1, sql).get("rows").toString();
+    }
+
+    private static JsonNode rowsAt(String cut, String sql) {
+        return cluster.post(0, "/v1/sql", Map.of("sql", sql, "at", List.of(cut)))
+                .ok()
+                .get("rows");
+    }
+}
