@@ -133,6 +133,10 @@ public final class CommitPlan {
         if (next.revision() <= table.revision()) {
             return false;
         }
+        if (next.schema().version() != table.schema().version()) {
+            // Brings the bounds of a widened column to its new type.
+            layout.rewriteSmall();
+        }
         table = next;
         return true;
     }

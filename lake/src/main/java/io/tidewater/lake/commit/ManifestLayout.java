@@ -68,6 +68,14 @@ final class ManifestLayout {
         return true;
     }
 
+    /** Writes the manifests that are not full again. There are few of them, however large the table is. */
+    void rewriteSmall() {
+        untouched.stream()
+                .filter(ref -> ref.files() < FULL_FILES)
+                .toList()
+                .forEach(ref -> open(ref).forEach(this::add));
+    }
+
     /** The manifests to write. After this, {@link #untouched} lists those that stay. */
     List<Draft> finish() {
         List<Draft> drafts = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.tidewater.lake.format;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
@@ -24,6 +25,8 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +49,7 @@ public final class ManifestCodec {
                 builder.withPath(locate.apply(entry.key()))
                         .withFormat(FileFormat.PARQUET)
                         .withFileSizeInBytes(entry.file().sizeBytes())
-                        .withMetrics(metrics(entry.file()));
+                        .withMetrics(metrics(entry.file(), table));
                 if (byDay) {
                     partition.set(0, entry.hasDay() ? Integer.valueOf(entry.day()) : null);
                     builder.withPartition(partition);
@@ -99,24 +102,35 @@ public final class ManifestCodec {
         return entries;
     }
 
-    private static Metrics metrics(DataFile file) {
+    private static Metrics metrics(DataFile file, TableDefinition table) {
         Map<Integer, Long> values = new HashMap<>();
         Map<Integer, Long> nulls = new HashMap<>();
         Map<Integer, ByteBuffer> lower = new HashMap<>();
         Map<Integer, ByteBuffer> upper = new HashMap<>();
         for (ColumnBounds bounds : file.bounds()) {
+            boolean bigint = table.schema()
+                    .find(bounds.fieldId())
+                    .filter(column -> column.type().equals(ColumnType.BIGINT))
+                    .isPresent();
             values.put(bounds.fieldId(), file.rowCount());
             if (bounds.nullCount() >= 0) {
                 nulls.put(bounds.fieldId(), bounds.nullCount());
             }
             if (bounds.lower() != null) {
-                lower.put(bounds.fieldId(), ByteBuffer.wrap(bounds.lower()));
+                lower.put(bounds.fieldId(), bound(bounds.lower(), bigint));
             }
             if (bounds.upper() != null) {
-                upper.put(bounds.fieldId(), ByteBuffer.wrap(bounds.upper()));
+                upper.put(bounds.fieldId(), bound(bounds.upper(), bigint));
             }
         }
         return new Metrics(file.rowCount(), null, values, nulls, null, lower, upper);
+    }
+
+    /** Iceberg allows a widened column's old 4-byte bounds, but pyiceberg 0.11 fails on them. */
+    private static ByteBuffer bound(byte[] bytes, boolean bigint) {
+        return bigint && bytes.length == Integer.BYTES
+                ? Conversions.toByteBuffer(Types.LongType.get(), Bounds.number(bytes, 0))
+                : ByteBuffer.wrap(bytes);
     }
 
     private static List<ColumnBounds> bounds(org.apache.iceberg.DataFile file) {

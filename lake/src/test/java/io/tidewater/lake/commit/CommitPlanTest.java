@@ -2,15 +2,22 @@ package io.tidewater.lake.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.OutsideReader;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +85,31 @@ class CommitPlanTest {
 
     private static Change.Replace merge(List<FileEntry> inputs, long rows) {
         return new Change.Replace(inputs, List.of(new FileEntry(Tables.file(3, 1, rows, 0, 0), 0, 0, 0)));
+    }
+
+    @Test
+    void wideningAColumnWidensItsBoundsForOutsideReaders() throws IOException {
+        TableDefinition narrow = Tables.withColumns(
+                Tables.readings(2), List.of(Tables.TIME, new Column(5, "n", ColumnType.INTEGER, true)));
+        table.commit(new Change.Define(narrow));
+        ColumnBounds bounds = new ColumnBounds(5, 0, new byte[] {-2, -1, -1, -1}, null);
+        table.append(Keys.describe(Tables.file(1, 0, 1, 0, 0).key(), 1, 1, List.of(bounds)));
+        table.commit(new Change.Define(
+                Tables.withColumns(narrow, List.of(Tables.TIME, new Column(5, "n", ColumnType.BIGINT, true)))));
+        try (var tasks = new OutsideReader(table.store)
+                .current()
+                .newScan()
+                .includeColumnStats()
+                .planFiles()) {
+            assertThat(tasks)
+                    .singleElement()
+                    .satisfies(task -> assertThat(task.file()
+                                    .lowerBounds()
+                                    .get(5)
+                                    .order(ByteOrder.LITTLE_ENDIAN)
+                                    .getLong(0))
+                            .isEqualTo(-2));
+        }
     }
 
     @Test
