@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -103,7 +105,10 @@ final class TestCluster implements AutoCloseable {
 
     void killAll() {
         running.values().forEach(node -> node.node().close());
-        List.copyOf(running.keySet()).forEach(this::kill);
+        try (ExecutorService closing = Executors.newCachedThreadPool()) {
+            running.values().forEach(node -> closing.execute(node.part()::close));
+        }
+        running.clear();
     }
 
     void wipe(String id) throws IOException {

@@ -154,8 +154,9 @@ final class Simulation {
 
     /** Deposes the controller's leader. The next has only the replicated state. */
     void elect(long afterMillis) {
-        controller = null;
+        depose();
         after(afterMillis, () -> {
+            depose();
             Effects effects = new Effects();
             controller = new Controller(state, List.of("n0", "n1", "n2"), TIMING, false, effects, nowMillis);
             effects.owner = controller;
@@ -292,6 +293,13 @@ final class Simulation {
         @Override
         public boolean isStoreKnownDown() {
             return false;
+        }
+    }
+
+    private void depose() {
+        if (controller != null) {
+            controller.abandon();
+            controller = null;
         }
     }
 
