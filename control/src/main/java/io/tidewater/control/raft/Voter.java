@@ -210,9 +210,11 @@ public final class Voter implements AutoCloseable {
                 boolean outdated;
                 try (RaftMember opened = open()) {
                     member = opened;
-                    outdated = attend(opened);
-                } finally {
-                    member = null;
+                    try {
+                        outdated = attend(opened);
+                    } finally {
+                        member = null;
+                    }
                 }
                 if (outdated) {
                     setAside("it is from before the cluster was restored");
