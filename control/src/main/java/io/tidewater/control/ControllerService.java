@@ -1,11 +1,13 @@
 package io.tidewater.control;
 
 import io.tidewater.control.leader.Controller;
+import io.tidewater.control.leader.Rehearsal;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
@@ -31,8 +33,9 @@ final class ControllerService implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
-    /** Owned by the thread. */
+    // Owned by the thread.
     private @Nullable Leadership leadership;
+    private boolean rehearsed;
 
     ControllerService(NodeContext context, List<String> voters, ObjectStore store, Supplier<DurableTables> tables) {
         this.context = context;
@@ -93,6 +96,10 @@ final class ControllerService implements AutoCloseable {
         }
         if (leadership != null) {
             leadership.handle(_ -> {});
+        } else if (!rehearsed && !voter.state().tables().isEmpty()) {
+            rehearsed = true;
+            ControlState state = voter.state();
+            Thread.startVirtualThread(() -> Rehearsal.play(state, voters, timing));
         }
     }
 

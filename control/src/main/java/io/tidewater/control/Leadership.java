@@ -83,7 +83,9 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
             // It gets a short chance to answer, in case only its Raft thread was slow.
             long latestMillis = nowMillis() - timing.failureTimeoutMillis() * 4 / 5;
             controller.noteSilence(
-                    term.predecessor(), Math.max(TimeUnit.NANOSECONDS.toMillis(term.silentSinceNanos()), latestMillis));
+                    term.predecessor(),
+                    Math.max(TimeUnit.NANOSECONDS.toMillis(term.silentSinceNanos()), latestMillis),
+                    term.predecessorRefused());
         }
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }

@@ -40,8 +40,9 @@ class VoterDiskTest extends ClusterFixture {
         nodes.store.setDown(true);
 
         nodes.start(List.of("n2", "n3"));
+
+        assertFails(nodes.cluster("n2").refresh(Deadline.afterMillis(3_000)), ErrorCode.UNAVAILABLE, "Gave up");
         nodes.awaitWaitingFor("n2", "voters n1 to answer");
-        assertFails(nodes.cluster("n2").refresh(Deadline.afterMillis(2_000)), ErrorCode.UNAVAILABLE, "Gave up");
 
         nodes.start("n1");
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
@@ -110,6 +111,10 @@ class VoterDiskTest extends ClusterFixture {
     void aVoterWithDamagedFilesRejoins(String prefix) throws IOException {
         nodes.set("cluster.snapshot_every", "4");
         startWithTable();
+        // Enough entries that the snapshot is ahead of the log's undamaged half.
+        for (int i = 0; i < 10; i++) {
+            get(nodes.part("n3").putCredential("key" + i, "hash", soon()));
+        }
         nodes.kill("n3");
         try (Stream<Path> files = Files.walk(root.resolve("n3"))) {
             List<Path> damaged = files.filter(

@@ -96,6 +96,11 @@ final class Contact {
         }
     }
 
+    /** Its connections were being refused before this leader took over, so one more refusal settles it. */
+    void refusedBefore(long nowMillis) {
+        refusedAtMillis = nowMillis - REFUSAL_GAP_MILLIS;
+    }
+
     /** The leader itself stood still for this long, which is not held against the node. */
     void excuse(long millis) {
         if (unansweredSinceMillis != NEVER) {

@@ -132,9 +132,9 @@ public final class Controller {
         }
     }
 
-    /** The node led before this one, and has not been heard since then. */
-    public void noteSilence(String nodeId, long sinceMillis) {
-        roster.noteSilence(nodeId, sinceMillis);
+    /** The node led before this one, and has not been heard since then. It may have refused connections too. */
+    public void noteSilence(String nodeId, long sinceMillis, boolean refusing) {
+        roster.noteSilence(nodeId, sinceMillis, refusing);
     }
 
     public void answered(Member member, Report report) {

@@ -82,10 +82,13 @@ final class Roster implements Health {
         arrivedAtMillis = nowMillis;
     }
 
-    void noteSilence(String nodeId, long sinceMillis) {
+    void noteSilence(String nodeId, long sinceMillis, boolean refusing) {
         Contact contact = contacts.get(nodeId);
         if (contact != null) {
             contact.silentSince(sinceMillis);
+            if (refusing) {
+                contact.refusedBefore(nowMillis);
+            }
         }
     }
 

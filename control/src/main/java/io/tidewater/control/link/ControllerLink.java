@@ -51,6 +51,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** A controller that is silent for this much longer than a heartbeat is not waited for by a node that is leaving. */
     private static final long LEAVE_PATIENCE_MILLIS = 1_000;
 
+    /** News that takes longer than this to apply is answered with the old version, to show that the node lives. */
+    private static final long APPLY_MILLIS = 200;
+
     private static final long POLL_MILLIS = 5;
 
     private final Member self;
@@ -62,6 +65,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Thread.ofPlatform().name("controller-link").daemon().factory());
     private final ExecutorService announcer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("cluster-listeners").daemon().factory());
+    private final AtomicBoolean applying = new AtomicBoolean();
     private final AtomicBoolean announcing = new AtomicBoolean();
     private final AtomicBoolean nudged = new AtomicBoolean();
 
@@ -227,12 +231,21 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         if (sync.changes().isEmpty()) {
             return CompletableFuture.completedFuture(report());
         }
-        return CompletableFuture.supplyAsync(
-                () -> {
+        // Changes that come while others are being applied are mostly the same ones. The leader will send the rest
+        // again.
+        if (!applying.getAndSet(true)) {
+            applier.execute(() -> {
+                try {
                     apply(sync.changes().stream().map(Change::decode).toList());
-                    return report();
-                },
-                applier);
+                } catch (RuntimeException e) {
+                    LOG.error("This node cannot apply the controller's news", e);
+                } finally {
+                    applying.set(false);
+                }
+            });
+        }
+        return CompletableFuture.supplyAsync(this::report, applier)
+                .completeOnTimeout(report(), APPLY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private Report report() {

@@ -55,6 +55,10 @@ final class Machine extends BaseStateMachine {
         this.onRoleChange = onRoleChange;
     }
 
+    static Change changeOf(LogEntryProto entry) {
+        return Change.decode(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    }
+
     ControlState state() {
         return state;
     }
@@ -107,8 +111,7 @@ final class Machine extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        Change change =
-                Change.decode(entry.getStateMachineLogEntry().getLogData().toByteArray());
+        Change change = changeOf(entry);
         boolean current = change.baseVersion() == state.version();
         if (current && change.version() != state.version()) {
             advance(change.applyTo(state), entry.getIndex());

@@ -4,18 +4,22 @@ import io.tidewater.control.state.ControlState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -25,9 +29,12 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -35,11 +42,18 @@ import org.apache.ratis.util.ProtoUtils;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a Ratis server on one folder. Any thread may call. */
 final class RaftMember implements AutoCloseable {
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("tidewater-controller".getBytes(StandardCharsets.UTF_8)));
+
+    /** A leader whose disk hangs still sends heartbeats, so it must give way by itself if a commit takes this long. */
+    private static final long COMMIT_MILLIS = 3_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
 
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong lastCallId = new AtomicLong();
@@ -84,6 +98,21 @@ final class RaftMember implements AutoCloseable {
         }
     }
 
+    /**
+     * The log's files, if it ends before the snapshot does, as after a crash or damage. They hold nothing new, and Ratis
+     * would take the next entry for a gap in them and refuse it for good.
+     */
+    List<Path> overtakenSegments() throws IOException {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        SnapshotInfo snapshot = machine.getLatestSnapshot();
+        if (last == null || snapshot == null || last.getIndex() >= snapshot.getIndex()) {
+            return List.of();
+        }
+        return LogSegmentPath.getLogSegmentPaths(division.getRaftStorage()).stream()
+                .map(LogSegmentPath::getPath)
+                .toList();
+    }
+
     VoterGate gate() {
         return gate;
     }
@@ -124,15 +153,12 @@ final class RaftMember implements AutoCloseable {
         if (snapshot != null && (last == null || last.getIndex() < snapshot.getIndex())) {
             last = snapshot.getTermIndex();
         }
-        Map<String, Member> members = machine.state().members();
+
         return new Standing(
                 Math.max(division.getInfo().getCurrentTerm(), gate.floorTerm()),
                 last == null ? Standing.LogEnd.EMPTY : Standing.LogEnd.of(last.getTerm(), last.getIndex()),
                 machine.incarnation(),
-                voters.stream()
-                        .filter(voter ->
-                                members.containsKey(voter) && members.get(voter).state() == Member.State.GONE)
-                        .toList());
+                goneVoters());
     }
 
     PeersRpc.Envelope receive(PeersRpc.Envelope message, String from) throws IOException {
@@ -151,6 +177,13 @@ final class RaftMember implements AutoCloseable {
                 .build();
         try {
             return server.submitClientRequestAsync(request)
+                    .copy()
+                    .orTimeout(COMMIT_MILLIS, TimeUnit.MILLISECONDS)
+                    .whenComplete((_, failure) -> {
+                        if (failure instanceof TimeoutException) {
+                            Thread.startVirtualThread(this::stepDown);
+                        }
+                    })
                     .handle((reply, failure) -> failure == null
                             && reply.isSuccess()
                             && reply.getMessage().getContent().equals(Machine.APPLIED.getContent()));
@@ -174,6 +207,38 @@ final class RaftMember implements AutoCloseable {
     @Override
     public void close() throws IOException {
         server.close();
+    }
+
+    private void stepDown() {
+        LOG.warn("A change has not committed in {} ms, so this voter gives up the lead", COMMIT_MILLIS);
+        try {
+            server.transferLeadershipAsync(new TransferLeadershipRequest(
+                    clientId, server.getId(), GROUP_ID, lastCallId.incrementAndGet(), null, COMMIT_MILLIS));
+        } catch (IOException e) {
+            LOG.warn("It could not step down", e);
+        }
+    }
+
+    /** A voter that has come back in an entry which is not applied yet, as just after a restart, is not among them. */
+    private List<String> goneVoters() {
+        long applied = division.getInfo().getLastAppliedIndex();
+        Map<String, Member> members = machine.state().members();
+        List<String> gone = new ArrayList<>(voters);
+        gone.removeIf(voter -> !members.containsKey(voter) || members.get(voter).state() != Member.State.GONE);
+        RaftLog log = division.getRaftLog();
+        try {
+            for (long index = applied + 1; !gone.isEmpty() && index < log.getNextIndex(); index++) {
+                LogEntryProto entry = log.get(index);
+                if (entry != null && entry.hasStateMachineLogEntry()) {
+                    Machine.changeOf(entry).members().stream()
+                            .filter(member -> member.state() != Member.State.GONE)
+                            .forEach(member -> gone.remove(member.id()));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return gone;
     }
 
     private static RaftProperties properties(Path directory, long snapshotEvery) {

@@ -61,7 +61,8 @@ public final class Voter implements AutoCloseable {
             ControlState state,
             boolean inDoubt,
             @Nullable String predecessor,
-            long silentSinceNanos) {}
+            long silentSinceNanos,
+            boolean predecessorRefused) {}
 
     private final String self;
     private final List<String> voters;
@@ -84,6 +85,9 @@ public final class Voter implements AutoCloseable {
 
     private volatile @Nullable RaftMember member;
     private volatile String trouble = "this voter to read its log";
+    /** The last word from a leader that was then found to refuse connections. */
+    private volatile PeersRpc.@Nullable Heard refused;
+
     private volatile boolean closed;
 
     public Voter(NodeContext context, List<String> voters, long snapshotEvery, Runnable onRoleChange) {
@@ -122,7 +126,14 @@ public final class Voter implements AutoCloseable {
                 current.state(),
                 current.isInDoubt(term),
                 heard == null ? null : heard.leader(),
-                heard == null ? 0 : heard.atNanos());
+                heard == null ? 0 : heard.atNanos(),
+                heard != null && heard.equals(refused));
+    }
+
+    /** What this voter has applied so far. */
+    public ControlState state() {
+        RaftMember current = member;
+        return current == null ? ControlState.EMPTY : current.state();
     }
 
     public @Nullable String leader() {
@@ -271,6 +282,7 @@ public final class Voter implements AutoCloseable {
                 || heard.atNanos() - askedAtNanos > 0) {
             return;
         }
+        refused = heard;
         String best = Collections.max(
                         answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(Standing::end)))
                 .getKey();
@@ -298,14 +310,22 @@ public final class Voter implements AutoCloseable {
 
     private RaftMember open() throws IOException {
         try {
-            return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+            RaftMember opened = new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
+            List<Path> overtaken = opened.overtakenSegments();
+            if (overtaken.isEmpty()) {
+                return opened;
+            }
+            opened.close();
+            for (Path segment : overtaken) {
+                Files.deleteIfExists(segment);
+            }
         } catch (IOException | RuntimeException e) {
             if (!isDamage(e)) {
                 throw e;
             }
             setAside("it is damaged: " + e);
-            return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
         }
+        return new RaftMember(self, voters, directory, peers, snapshotEvery, onRoleChange);
     }
 
     /**

@@ -1,0 +1,62 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.core.wire.Records;
+import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Plays one failover on a follower and throws the result away. A voter's first act as leader is usually to replace the
+ * dead one, and without this it would load and link all that code while writes are stalled.
+ */
+public final class Rehearsal implements Controller.Effects {
+    private static final int ROUNDS = 3;
+
+    private final List<Member> synced = new ArrayList<>();
+    private boolean proposed;
+
+    private Rehearsal() {}
+
+    public static void play(ControlState state, List<String> voters, Timing timing) {
+        Rehearsal effects = new Rehearsal();
+        Controller controller = new Controller(state, voters, timing, false, effects, 0);
+        for (int round = 0; round < ROUNDS; round++) {
+            controller.advanceTo(round * 100L);
+            List<Member> waiting = List.copyOf(effects.synced);
+            effects.synced.clear();
+            for (Member member : waiting) {
+                if (member.id().equals(voters.getFirst())) {
+                    controller.failed(member, true);
+                } else {
+                    Report report = new Report(
+                            member.runId(), controller.state().version(), true, false, List.of(), List.of(), List.of());
+                    controller.answered(member, Records.fromBytes(Records.toBytes(report), Report.class));
+                }
+            }
+            controller.act();
+            if (effects.proposed) {
+                effects.proposed = false;
+                controller.committed();
+            }
+        }
+    }
+
+    @Override
+    public void propose(byte[] change) {
+        proposed = true;
+    }
+
+    @Override
+    public void sync(Member member, ControlProtocol.Sync sync) {
+        Records.toBytes(sync);
+        synced.add(member);
+    }
+
+    @Override
+    public boolean isStoreKnownDown() {
+        return false;
+    }
+}
