@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** The inputs of one running statement: for each name, the SELECT that stands for it, and the rows behind those. */
 final class Bindings {
     private final Map<String, String> selects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, Integer> plainSlots = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<RowSource> sources = new ArrayList<>();
     private final List<Long> rangeHandles = new ArrayList<>();
     private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
@@ -31,7 +34,13 @@ final class Bindings {
     private volatile boolean revoked;
 
     Bindings(Map<String, Input> inputs) {
-        new TreeMap<>(inputs).forEach((name, input) -> selects.put(name, select(name, input)));
+        inputs.forEach((name, input) -> {
+            int slot = sources.size();
+            selects.put(name, select(name, input));
+            if (sources.size() > slot && standsAlone(input, sources.get(slot))) {
+                plainSlots.put(name, slot);
+            }
+        });
     }
 
     @Nullable
@@ -39,22 +48,29 @@ final class Bindings {
         return selects.get(name);
     }
 
-    RowSource source(int slot) {
-        return sources.get(slot);
+    /** The source that is the whole input, whose SELECT therefore need not be parsed, if there is one. */
+    @Nullable
+    Integer plainSlotFor(String name) {
+        return plainSlots.get(name);
     }
 
-    /** Equal for bindings that one prepared statement can serve, or null if it should be prepared afresh. */
+    /** A plain source's columns have their own names, and any other's are numbered. */
+    String columnName(int slot, int column) {
+        return plainSlots.containsValue(slot)
+                ? source(slot).columns().get(column).name()
+                : "c" + column;
+    }
+
+    /** Equal wherever one prepared statement can serve, or null if it names files, which will not come again. */
     @Nullable
-    Object shape() {
-        // Row counts decide the order of joins, so a plan serves only inputs of about the same size.
+    Object keyOf(String sql) {
         return readsFiles
                 ? null
-                : List.of(
-                        selects,
-                        sources.stream().map(RowSource::columns).toList(),
-                        sources.stream()
-                                .map(source -> Long.numberOfLeadingZeros(source.estimatedRows() >>> 12) / 3)
-                                .toList());
+                : List.of(sql, selects, sources.stream().map(RowSource::columns).toList());
+    }
+
+    RowSource source(int slot) {
+        return sources.get(slot);
     }
 
     /** Runs code that reads the inputs' memory, unless that has been taken back. */
@@ -80,6 +96,15 @@ final class Bindings {
         } finally {
             access.writeLock().unlock();
         }
+    }
+
+    private static boolean standsAlone(Input input, RowSource source) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.add("");
+        return !(input instanceof Input.TableRows rows
+                        && (rows.floor() != null || !rows.files().isEmpty()))
+                && source.columns().stream()
+                        .allMatch(column -> DuckTypes.isCarriedAsItself(column) && names.add(column.name()));
     }
 
     private void closeStreams() {

@@ -1,20 +1,15 @@
 package io.tidewater.query.engine;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How DuckDB reads a statement's inputs. A replacement scan turns an unknown table name into the input's SELECT, in which
  * a table function stands for each {@link RowSource}.
- *
- * <p>A plan remembers only its session and the source's slot, so a prepared statement can run again on other rows.
  */
 final class InputFunction {
     static final String NAME = "tidewater_rows";
@@ -57,15 +52,18 @@ final class InputFunction {
     }
 
     private static void replace(long info, String name) {
-        String select = BINDING.get().bindings().selectFor(name);
-        if (select != null) {
-            try (Arena arena = Arena.ofConfined()) {
-                MemorySegment text = MemorySegment.ofArray(select.getBytes(UTF_8));
-                long value = Duck.CREATE_VARCHAR_LENGTH.call(Duck.copyOf(text, arena), text.byteSize());
-                Duck.REPLACEMENT_SCAN_SET_FUNCTION_NAME.callWithText(info, "query", 0);
-                Duck.REPLACEMENT_SCAN_ADD_PARAMETER.call(info, value);
-                Duck.DESTROY_VALUE.destroy(value);
-            }
+        Bindings bindings = BINDING.get().bindings();
+        String select = bindings.selectFor(name);
+        if (select == null) {
+            return;
+        }
+        Integer slot = bindings.plainSlotFor(name);
+        try (Arena arena = Arena.ofConfined()) {
+            long value = Parameters.toDuck(
+                    Parameters.toRow(List.of(slot == null ? select : slot)).column(0), arena);
+            Duck.REPLACEMENT_SCAN_SET_FUNCTION_NAME.callWithText(info, slot == null ? "query" : NAME, 0);
+            Duck.REPLACEMENT_SCAN_ADD_PARAMETER.call(info, value);
+            Duck.DESTROY_VALUE.destroy(value);
         }
     }
 
@@ -78,7 +76,7 @@ final class InputFunction {
         List<ResultColumn> columns = source.columns();
         for (int index = 0; index < columns.size(); index++) {
             long type = DuckTypes.create(columns.get(index));
-            Duck.BIND_ADD_RESULT_COLUMN.callWithText(info, "c" + index, type);
+            Duck.BIND_ADD_RESULT_COLUMN.callWithText(info, session.bindings().columnName(slot, index), type);
             Duck.DESTROY_LOGICAL_TYPE.destroy(type);
         }
         Duck.BIND_SET_CARDINALITY.call(info, Math.max(1, source.estimatedRows()), 0);

@@ -128,10 +128,9 @@ final class Session implements AutoCloseable {
                 .toList();
     }
 
-    /** Keeps the statement for the next use if all went well. */
+    /** Keeps the statement for the next use if all went well. That saves parsing it and binding it twice. */
     private void use(String sql, Consumer<Prepared> work) {
-        Object shape = sql.length() > MAX_KEPT_SQL_CHARS ? null : bindings.shape();
-        Object key = shape == null ? null : List.of(sql, shape);
+        Object key = sql.length() > MAX_KEPT_SQL_CHARS ? null : bindings.keyOf(sql);
         Prepared prepared = kept.remove(key);
         if (prepared == null) {
             prepared = new Prepared(connection, sql, extraThreads);

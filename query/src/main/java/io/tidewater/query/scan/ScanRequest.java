@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.Rollup;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,13 @@ public record ScanRequest(
      *
      * @param inputName the name by which the statement reads its set of rows
      * @param statement its own inputs are sent to every node, and must be small {@code Input.Batches}
+     * @param rollup if given, the statement is this rollup of exactly the rows that meet the request's filters, with the
+     *     same types. A node then computes whichever of the two is quicker
      */
-    public record Fragment(String inputName, Statement statement) {}
+    public record Fragment(
+            String inputName, Statement statement, @Nullable Rollup rollup) {
+        public Fragment(String inputName, Statement statement) {
+            this(inputName, statement, null);
+        }
+    }
 }
