@@ -3,6 +3,7 @@ package io.tidewater.query;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.EnginePart;
 import io.tidewater.query.scan.ScanService;
+import io.tidewater.query.sql.plan.Confinement;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.run.Coordinator;
 import io.tidewater.query.sql.run.Readers;
@@ -52,6 +53,7 @@ public final class QueryPart implements AutoCloseable {
             RowWriter writer,
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
+        Confinement.prepare(engine);
         ScanService scans = new ScanService(node, engine, cluster, hotTier, catalog, cache);
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));

@@ -102,7 +102,7 @@ public final class Conditions {
             columns.apply(name)
                     .filter(column -> switch (column.type().kind()) {
                         case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
-                        case TEXT -> kind == Kind.ONE_OF;
+                        case TEXT, UUID -> kind == Kind.ONE_OF;
                         default -> false;
                     })
                     .ifPresent(column -> found.add(new Condition(column, kind, List.copyOf(values))));

@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.plan;
 
+import io.tidewater.query.engine.Engine;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Expr.Call;
 import io.tidewater.query.sql.tree.Expr.Cast;
@@ -39,12 +40,18 @@ public final class Confinement {
 
     private Confinement() {}
 
+    /** Gives an engine what confined SQL needs. Call it once, before any statement or view runs there. */
+    public static void prepare(Engine engine) {
+        engine.register(SizeGuards.CHECK);
+    }
+
     /** Whether a bare word of this name reads the clock, so that no column may have it. */
     public static boolean isClockWord(String name) {
         return CLOCK_WORDS.containsKey(name.toLowerCase(Locale.ROOT));
     }
 
     static Query apply(Query query) {
+        query.blocks().forEach(Expansion::check);
         return keepNames(query).rewrite(block -> {
             if (block.body() instanceof Select select) {
                 select.from().nodes(Relation.TableFunction.class).forEach(Confinement::checkTableFunction);

@@ -24,7 +24,8 @@ import java.util.regex.Pattern;
 public final class Constants {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final Pattern ISO_TIME = Pattern.compile(
-            "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{1,6})?)(?:Z|\\+00(?::00)?)?)?");
+            "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?)(?:Z|\\+00(?::00)?)?)?");
+    private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,6}) (millisecond|second|minute|hour|day)s?");
     private static final Map<String, ChronoUnit> UNITS = Map.of(
             "to_milliseconds", ChronoUnit.MILLIS,
@@ -57,6 +58,10 @@ public final class Constants {
         try {
             return switch (type.kind()) {
                 case TEXT -> Optional.of(value).filter(String.class::isInstance);
+                case UUID ->
+                    Optional.of(value.toString())
+                            .filter(UUID_TEXT.asMatchPredicate())
+                            .map(Object.class::cast);
                 case INTEGER, BIGINT -> whole(value).map(Object.class::cast);
                 case DATE -> instant(value).map(time -> Math.floorDiv(micros(time), MICROS_PER_DAY));
                 case TIMESTAMP, TIMESTAMPTZ -> instant(value).map(Constants::micros);

@@ -122,7 +122,8 @@ final class Filters {
         return Optional.of(new Expr.Operation(Operator.OR, alternatives));
     }
 
-    private static boolean cannotFail(Expr condition) {
+    /** Whether it only compares columns and constants. */
+    static boolean cannotFail(Expr condition) {
         return condition instanceof Expr.Operation
                 && condition.children().stream()
                         .allMatch(operand -> operand instanceof Expr.Name || Conditions.isConstant(operand));

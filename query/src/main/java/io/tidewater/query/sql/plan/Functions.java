@@ -46,7 +46,7 @@ final class Functions {
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
     static boolean isPerRow(Expr expr) {
         return expr.nodes().allMatch(node -> switch (node) {
-            case Expr.Call call -> is(call, Kind.SCALAR);
+            case Expr.Call call -> is(call, Kind.SCALAR) || call.name().equals(SizeGuards.CHECK.name());
             case Expr.Window _, Expr.Subquery _, Expr.Star _, Expr.Positional _ -> false;
             default -> true;
         });

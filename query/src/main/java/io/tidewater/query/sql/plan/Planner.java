@@ -85,8 +85,9 @@ public final class Planner {
         List<ResultColumn> columns = binder.describe(query).columns();
         BlockPlanner.Context context =
                 new BlockPlanner.Context(sources, shape.smallTables(), binder, new ArrayList<>());
-        Query planned =
-                query.rewriteExpressions(Planner::narrowExists).rewrite(block -> BlockPlanner.plan(block, context));
+        Query planned = InnerFilters.apply(query, sources)
+                .rewriteExpressions(Planner::narrowExists)
+                .rewrite(block -> BlockPlanner.plan(block, context));
         return new Plan(binder.print(planned), List.copyOf(context.reads()), columns);
     }
 

@@ -1,11 +1,17 @@
 package io.tidewater.query.sql.plan;
 
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.engine.ScalarFunction;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Expr.Call;
 import io.tidewater.query.sql.tree.Expr.Cast;
 import io.tidewater.query.sql.tree.Expr.Literal;
 import io.tidewater.query.sql.tree.Item;
 import io.tidewater.query.sql.tree.Operator;
+import io.tidewater.query.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,6 +21,10 @@ import java.util.List;
  * run when constants are folded.
  */
 final class SizeGuards {
+    /** True, or else it fails. DuckDB's own {@code error} counts as volatile, which would bar it from some clauses. */
+    static final ScalarFunction CHECK = new ScalarFunction(
+            "check_size", List.of(ColumnType.BOOLEAN, ColumnType.TEXT), ColumnType.BOOLEAN, SizeGuards::refuseExcess);
+
     /** DuckDB computes 2,048 rows at once, so one call can take that many times this. */
     private static final long MAX_ROW_BYTES = 256 << 10;
 
@@ -143,8 +153,18 @@ final class SizeGuards {
     }
 
     private static Expr check(Call call, int index, Expr tooMuch, String complaint) {
-        Expr failure = Call.of("error", Literal.of(call.name() + " " + complaint));
-        return withArgument(call, index, Operator.CASE.of(tooMuch, failure, call.argument(index)));
+        Expr passes = Call.of(CHECK.name(), tooMuch, Literal.of(call.name() + " " + complaint));
+        return withArgument(call, index, Operator.CASE.of(passes, call.argument(index), Literal.NULL));
+    }
+
+    private static void refuseExcess(ColumnBatch arguments, ColumnBuilder results) {
+        ColumnVector tooMuch = arguments.column(0);
+        for (int row = 0; row < arguments.rowCount(); row++) {
+            if (!tooMuch.isNull(row) && tooMuch.booleanAt(row)) {
+                throw SqlErrors.invalid("%s", arguments.column(1).textAt(row));
+            }
+            results.addBoolean(true);
+        }
     }
 
     private static Expr withArgument(Call call, int index, Expr value) {

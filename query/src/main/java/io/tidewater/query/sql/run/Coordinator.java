@@ -15,6 +15,7 @@ import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.statement.Command;
 import io.tidewater.query.sql.statement.CommandParser;
 import io.tidewater.query.sql.tree.Parser;
+import io.tidewater.query.sql.tree.SqlErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -34,7 +35,6 @@ public final class Coordinator implements SqlService, AutoCloseable {
                     Admission.SETTINGS.stream(), Stream.of(Selects.SMALL_TABLE_ROWS))
             .toList();
 
-    /** A parse tree is about a hundred times the size of its text. */
     private static final int MAX_SQL_CHARS = 1 << 20;
 
     private static final long DESCRIBE_MILLIS = 30_000;
@@ -216,7 +216,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     private static TidewaterException toError(Throwable failure, String sql) {
         return failure instanceof StackOverflowError
-                ? new TidewaterException(ErrorCode.INVALID_SQL, "The statement is nested too deeply")
+                ? SqlErrors.tooDeep()
                 : Carets.relocate(TidewaterException.from(failure), sql);
     }
 

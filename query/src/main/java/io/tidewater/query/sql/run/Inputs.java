@@ -36,6 +36,9 @@ final class Inputs {
     /** Scans that are begun before their turn to be collected. */
     private static final int READ_AHEAD = 4;
 
+    /** DuckDB multiplies estimates, which must not overflow. */
+    private static final long MAX_ESTIMATED_ROWS = 1L << 32;
+
     private final Engine engine;
     private final Readers readers;
     private final SystemTables systemTables;
@@ -88,11 +91,14 @@ final class Inputs {
      * choose its order, so all but the largest are collected first.
      */
     Map<String, Input> of(Plan plan, boolean joins) {
-        Read streamed = joins ? largest(plan.reads()) : null;
+        Read.Scan streamed = joins ? largest(plan.reads()) : null;
         Map<String, Input> inputs = new HashMap<>();
         Deque<Map.Entry<String, BatchStream>> begun = new ArrayDeque<>();
         for (Read read : plan.reads()) {
-            if (!joins || plan.reads().size() == 1 || read.equals(streamed)) {
+            if (streamed != null && read.equals(streamed)) {
+                long rows = Math.min(snapshot.estimatedRows(streamed.table().id()), MAX_ESTIMATED_ROWS);
+                inputs.put(read.input(), new Input.Reopened(read.columns(), opener(read), rows));
+            } else if (!joins || plan.reads().size() == 1) {
                 inputs.put(read.input(), new Input.Reopened(read.columns(), opener(read)));
             } else {
                 begun.add(Map.entry(read.input(), opener(read).get()));
@@ -127,7 +133,7 @@ final class Inputs {
                 });
     }
 
-    private @Nullable Read largest(List<Read> reads) {
+    private Read.@Nullable Scan largest(List<Read> reads) {
         return reads.stream()
                 .flatMap(read -> read instanceof Read.Scan scan ? Stream.of(scan) : Stream.empty())
                 .filter(scan ->

@@ -5,11 +5,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.schema.Column;
@@ -17,6 +19,7 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.sql.plan.ParsedSelect;
 import io.tidewater.query.sql.statement.Command;
 import io.tidewater.query.sql.statement.Definitions;
+import io.tidewater.query.sql.statement.PlainValues;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Item;
 import io.tidewater.query.sql.tree.Operator;
@@ -38,10 +41,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Runs INSERT as one batch. Each value is read twice: converted to its column's type or else NULL, and whether it was
+ * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL, and whether it was
  * NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
  */
 final class Inserts {
+    /** What to write, and the cut at which it was read. */
+    private record Rows(ColumnBatch batch, Token cut, List<Laggard> behind) {}
+
     private final Names names;
     private final Parser parser;
     private final Selects selects;
@@ -57,26 +63,23 @@ final class Inserts {
     /** The head has no acknowledgment if there were no rows to write. */
     QueryPage.Head run(Command.Insert insert, RunningQuery query) {
         TableDefinition table;
-        Selects.Planned planned;
-        ColumnBatch batch;
+        Rows rows;
         try {
             table = target(insert, query.access(), query.deadline());
             query.addTables(List.of(table.name()));
             List<Column> columns = columns(insert, table);
-            Query source = parser.parse(query.sql(), insert.start(), query.deadline());
-            Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
-            planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
-            if (values.isEmpty()) {
-                requireWidth(planned.plan().columns().size(), columns);
-            }
-            batch = collect(planned.start(sql -> values.isPresent() ? sql : converting(sql, columns)), columns);
+            rows = PlainValues.read(
+                            query.sql().substring(insert.start()),
+                            columns,
+                            query.request().params())
+                    .map(batch -> new Rows(batch, Token.of(List.of()), List.of()))
+                    .orElseGet(() -> compute(insert, columns, query));
         } catch (TidewaterException e) {
             throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
-        WriteAck ack = batch.rowCount() == 0 ? null : write(table, batch, query);
-        query.addRows(batch.rowCount());
-        return new QueryPage.Head(
-                List.of(), planned.snapshot().token(), planned.snapshot().behind(), ack);
+        WriteAck ack = rows.batch().rowCount() == 0 ? null : write(table, rows.batch(), query);
+        query.addRows(rows.batch().rowCount());
+        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
     }
 
     List<ResultColumn> describeParameters(Command.Insert insert, String sql, Access access, Deadline deadline) {
@@ -90,6 +93,20 @@ final class Inserts {
                                 .toList())
                 .orElse(source);
         return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
+    }
+
+    private Rows compute(Command.Insert insert, List<Column> columns, RunningQuery query) {
+        Query source = parser.parse(query.sql(), insert.start(), query.deadline());
+        Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
+        Selects.Planned planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
+        if (values.isEmpty()) {
+            requireWidth(planned.plan().columns().size(), columns);
+        }
+        BatchStream pairs = planned.start(sql -> values.isPresent() ? sql : converting(sql, columns));
+        return new Rows(
+                collect(pairs, columns),
+                planned.snapshot().token(),
+                planned.snapshot().behind());
     }
 
     private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {

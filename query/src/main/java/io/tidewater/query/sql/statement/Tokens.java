@@ -3,6 +3,8 @@ package io.tidewater.query.sql.statement;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.query.sql.tree.SqlErrors;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A cursor over a statement's tokens. It reads no further than it is asked to. */
 public final class Tokens {
@@ -18,11 +20,15 @@ public final class Tokens {
     /** {@code text} is without its quotes. */
     record Token(Kind kind, String text, int start, int end) {}
 
+    private static final Pattern NUMBER = Pattern.compile("\\d++(\\.\\d*+)?([eE][-+]?\\d++)?");
+
     private final String sql;
+    private final Matcher number;
     private Token next;
 
     Tokens(String sql) {
         this.sql = sql;
+        number = NUMBER.matcher(sql);
         next = scan(0);
     }
 
@@ -114,11 +120,14 @@ public final class Tokens {
         if (first == '\'' || first == '"') {
             return quoted(start, first);
         }
+        if (first >= '0' && first <= '9' && number.region(start, sql.length()).lookingAt()) {
+            return new Token(Kind.NUMBER, number.group(), start, number.end());
+        }
         int end = start + 1;
         while (isWordPart(first) && end < sql.length() && isWordPart(sql.charAt(end))) {
             end++;
         }
-        Kind kind = first >= '0' && first <= '9' ? Kind.NUMBER : isWordPart(first) ? Kind.WORD : Kind.SYMBOL;
+        Kind kind = isWordPart(first) ? Kind.WORD : Kind.SYMBOL;
         return new Token(kind, sql.substring(start, end), start, end);
     }
 

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Statement;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +25,12 @@ public final class Parser {
                     StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
             .build());
 
+    /** As JSON, a tree is up to a hundred times the size of its text, and several times that again on the heap. */
+    private static final int MAX_JSON_CHARS = 16 << 20;
+
+    private static final int LARGE_SQL_CHARS = 16 << 10;
+
+    private final Object oneLargeTreeAtATime = new Object();
     private final Engine engine;
 
     public Parser(Engine engine) {
@@ -35,6 +43,15 @@ public final class Parser {
 
     /** Parses the SELECT that starts at this index of a longer statement. */
     public Query parse(String sql, int start, Deadline deadline) {
+        if (sql.length() - start <= LARGE_SQL_CHARS) {
+            return read(sql, start, deadline);
+        }
+        synchronized (oneLargeTreeAtATime) {
+            return read(sql, start, deadline);
+        }
+    }
+
+    private Query read(String sql, int start, Deadline deadline) {
         String select = sql.substring(start);
         Statement statement = new Statement(
                 "SELECT CAST(json_serialize_sql(CAST($1 AS TEXT), skip_null := true) AS TEXT)",
@@ -62,10 +79,14 @@ public final class Parser {
     }
 
     private static JsonNode readJson(String text) {
+        if (text.length() > MAX_JSON_CHARS) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE, "The statement has too many terms; about 80,000 are allowed");
+        }
         try {
             return JSON.readTree(text);
         } catch (StreamConstraintsException e) {
-            throw SqlErrors.invalid("The statement is nested too deeply; about 150 levels are allowed");
+            throw SqlErrors.tooDeep();
         } catch (JsonProcessingException e) {
             throw SqlErrors.invalid("The statement cannot be read: %s", e.getOriginalMessage());
         }

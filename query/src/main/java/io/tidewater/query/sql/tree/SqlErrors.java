@@ -14,6 +14,11 @@ public final class SqlErrors {
         return new TidewaterException(ErrorCode.INVALID_SQL, format.formatted(arguments));
     }
 
+    public static TidewaterException tooDeep() {
+        return invalid(
+                "The statement is nested too deeply; about 150 levels are allowed, and fewer where a part is repeated");
+    }
+
     /** A construct that DuckDB parses and Tidewater does not run. */
     static TidewaterException unsupported(String construct) {
         return invalid("Tidewater does not support this SQL construct: %s", construct);

@@ -57,7 +57,7 @@ public final class SqlPrinter {
         orderBy(query.orderBy());
         Query.Limit limit = query.limit();
         if (limit.count() != null) {
-            text(" LIMIT (").expr(limit.count()).text(limit.percent() ? ") PERCENT" : ")");
+            text(" LIMIT (").expr(limit.count()).text(limit.percent() ? ")%" : ")");
         }
         return clause(" OFFSET ", limit.offset());
     }

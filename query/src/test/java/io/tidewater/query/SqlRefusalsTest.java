@@ -1,0 +1,291 @@
+package io.tidewater.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.query.engine.DuckEngine;
+import io.tidewater.query.engine.Results;
+import io.tidewater.query.sql.plan.Confinement;
+import io.tidewater.query.sql.run.Coordinator;
+import io.tidewater.query.sql.run.Readers;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What SQL must not do, and how it says so. */
+class SqlRefusalsTest {
+    private static Path file;
+    private static LoopbackNode node;
+    private static DuckEngine engine;
+    private static Coordinator sql;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        file = Files.writeString(directory.resolve("private.csv"), "word\nswordfish\n");
+        node = new LoopbackNode("n1", directory, Map.of("query.long_concurrency", "1", "query.small_table_rows", "0"));
+        engine = new DuckEngine(node.context());
+        Confinement.prepare(engine);
+        TableModel table = new TableModel(Readings.table(1, 0, List.of(Readings.TOTAL), List.of()), List.of("n1"));
+        table.setMember("n1", Member.State.UP);
+        table.write(0, Readings.randomBatch(new Random(1), 100));
+        Readers readers = new Readers(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
+        sql = new Coordinator(node.context(), engine, table.cluster(), readers, null, List.of());
+    }
+
+    private record LatestCuts(TableModel table) implements Cuts {
+        @Override
+        public CompletableFuture<Chosen> choose(
+                long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
+            return CompletableFuture.completedFuture(new Chosen(table.cut(), List.of()));
+        }
+
+        @Override
+        public CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        sql.close();
+        engine.close();
+        node.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM 'FILE'",
+                "SELECT * FROM \"FILE\"",
+                "SELECT * FROM read_csv('FILE')",
+                "SELECT * FROM system.main.read_text('FILE')",
+                "SELECT (SELECT count(*) FROM glob('FILE')) FROM readings",
+                "SELECT * FROM readings, LATERAL (FROM read_blob('FILE'))",
+                "SELECT * FROM query('FROM ''FILE''')",
+                "SELECT * FROM query_table('FILE')",
+                "SELECT * FROM range((SELECT count(*) FROM 'FILE'))",
+                "SELECT * REPLACE ((FROM 'FILE') AS wh) FROM readings",
+                "SELECT sum(wh) OVER (ROWS (SELECT count(*) FROM 'FILE') PRECEDING) FROM readings",
+                "SELECT 1 LIMIT (SELECT count(*) FROM 'FILE')",
+                "PIVOT readings ON note IN (FROM 'FILE')",
+                "WITH a AS (FROM \"FILE\"), \"FILE\" AS (SELECT 1) FROM a",
+                "WITH RECURSIVE \"FILE\" AS (FROM \"FILE\" UNION ALL SELECT 'x' WHERE false) FROM \"FILE\"",
+                "SELECT * FROM (WITH \"FILE\" AS (SELECT 1) SELECT 1), \"FILE\"",
+                "WITH gone AS (DELETE FROM readings RETURNING *) FROM gone",
+                "SELECT * FROM (SUMMARIZE 'FILE')",
+                "DESCRIBE FROM 'FILE'",
+                "EXPLAIN FROM 'FILE'",
+                "INSERT INTO readings (note) FROM 'FILE'",
+                "CREATE MATERIALIZED VIEW v AS SELECT max((FROM 'FILE')) FROM readings",
+                "SELECT json_serialize_plan('FROM ''FILE''')",
+                "SELECT 1::\"INTEGER) FROM 'FILE' --\"",
+                "COPY (SELECT 1) TO 'FILE'",
+                "SELECT 1; COPY (SELECT 1) TO 'FILE'",
+                "ATTACH 'FILE'",
+                "SET threads = 100",
+                "CREATE MACRO sum(x) AS 1",
+                "SELECT current_setting('temp_directory')",
+                "SELECT 'temp_directory'.current_setting()",
+                "FROM duckdb_settings()",
+                "FROM information_schema.tables",
+                "FROM sqlite_master",
+                "FROM input_1, readings",
+                "SELECT sleep_ms(60000)",
+                "SELECT sum(wh) EXPORT_STATE FROM readings"
+            })
+    void filesSettingsAndTheEnginesInsidesAreOutOfReach(String statement) throws IOException {
+        TidewaterException refusal = refusal(statement.replace("FILE", file.toString()), Access.ALL);
+
+        assertThat(refusal.code()).isIn(ErrorCode.INVALID_SQL, ErrorCode.NOT_FOUND);
+        assertThat(refusal.getMessage()).doesNotContain("swordfish");
+        assertThat(Files.readString(file)).contains("swordfish");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', commentCharacter = '@', quoteCharacter = '`', textBlock = """
+            SELECT repeat('x', 100000000)                                          # repeat would make
+            SELECT repeat(repeat('x', 10000), 10000)                               # repeat would make
+            SELECT max(lpad(note, 1000000, 'x')) FROM readings                     # lpad would make
+            SELECT len(range(10000000))                                            # call it in FROM
+            SELECT len(range(TIMESTAMP '2020-01-01', '2021-01-01'::DATE, INTERVAL 1 SECOND)) # call it in FROM
+            SELECT list_resize([1], 10000000)                                      # list_resize would make
+            SELECT printf('%10000000d', 1)                                         # fixed widths
+            SELECT format('{:{}}', 1, 10000000)                                    # fixed widths
+            SELECT replace(repeat('x', 10000), 'x', repeat('x', 10000))            # replace could make
+            SELECT levenshtein(repeat('x', 10000), repeat('y', 10000))             # lengths multiply
+            WITH RECURSIVE r(s, n) AS (SELECT 'x', 1 UNION ALL SELECT s || s, n + 1 FROM r WHERE n < 25) FROM r # || would make
+            UPDATE readings SET wh = 0                                             # only ever appended
+            DELETE FROM readings                                                   # only ever appended
+            SELECT 1; SELECT 2                                                     # exactly one statement
+            SELECT $1                                                              # 0 values were given
+            SELECT lenght(note) FROM readings                                      # Did you mean "length"?
+            FROM reading                                                           # Did you mean "readings"?
+            CREATE TABLE t (a SMALLINT)                                            # type must be BOOLEAN
+            CREATE TABLE t (a DECIMAL(39))                                         # type must be BOOLEAN
+            CREATE TABLE t (a INT PRIMARY KEY)                                     # only constraint is NOT NULL
+            CREATE TABLE t (a INT, A TEXT)                                         # two columns named A
+            CREATE TABLE t (_position INT)                                         # reserved
+            CREATE TABLE "a/b" (a INT)                                             # ASCII letters
+            CREATE TABLE t (a INT) WITH (time = 'a')                               # must be a TIMESTAMP
+            CREATE TABLE t (a INT) WITH (partitions = 0)                           # from 1 to 65536
+            CREATE TABLE t (a INT) WITH (retention = '7 days')                     # has none
+            CREATE TABLE t (a DATE) WITH (time = 'a', retention = '7')             # Retention is an age
+            CREATE TABLE Readings (a INT)                                          # already exists
+            CREATE SEARCH INDEX i ON readings (wh)                                 # Only a TEXT column
+            ALTER TABLE readings ALTER feeder TYPE TEXT                            # can only widen
+            ALTER TABLE readings ADD more INT NOT NULL                             # cannot be NOT NULL
+            ALTER TABLE readings RENAME feeder TO note                             # two columns named note
+            CREATE MATERIALIZED VIEW v AS SELECT note FROM readings                # GROUP BY or an aggregate
+            CREATE MATERIALIZED VIEW v AS SELECT median(wh) FROM readings          # median(...) cannot be merged
+            CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM readings WHERE ts > now() # read the clock
+            CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM readings WHERE random() < 0.5 # same values
+            CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM readings a, readings b # one table
+            CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM view103             # not a table
+            """)
+    void aRefusalSaysWhy(String statement, String reason) {
+        assertThat(refusal(statement, Access.ALL)).hasMessageContaining(reason);
+    }
+
+    @Test
+    void anErrorPointsIntoTheUsersOwnText() {
+        assertThat(refusal("EXPLAIN SELECT 'é'\nFROM WHERE", Access.ALL))
+                .hasMessageEndingWith("LINE 2: FROM WHERE\n             ^");
+        assertThat(refusal("SELECT sum(r.whh) FROM readings r", Access.ALL))
+                .hasMessageEndingWith("LINE 1: SELECT sum(r.whh) FROM readings r\n                     ^");
+        assertThat(refusal("CREATE TABLE t (a INT b INT)", Access.ALL))
+                .hasMessageEndingWith("LINE 1: CREATE TABLE t (a INT b INT)\n                              ^");
+    }
+
+    @Test
+    void sizeAndNestingAreBounded() {
+        assertThat(rows("SELECT 0" + " + 1".repeat(150), Access.ALL)).hasToString("[[150]]");
+        assertThat(rows("FROM (".repeat(100) + "SELECT count(*) FROM readings" + ")".repeat(100), Access.ALL))
+                .hasToString("[[100]]");
+        assertThat(refusal("SELECT 0" + " + 1".repeat(500), Access.ALL)).hasMessageContaining("nested too deeply");
+        assertThat(refusal("SELECT " + "(".repeat(50_000) + "1" + ")".repeat(50_000), Access.ALL)
+                        .code())
+                .isEqualTo(ErrorCode.INVALID_SQL);
+        assertThat(refusal(
+                        "SELECT " + "CASE ".repeat(18) + "1" + " WHEN 1 THEN 1 WHEN 2 THEN 2 END".repeat(18),
+                        Access.ALL))
+                .hasMessageContaining("nested too deeply");
+        assertThat(refusal("SELECT " + "nullif(".repeat(18) + "1" + ", 2)".repeat(18), Access.ALL))
+                .hasMessageContaining("nested too deeply");
+        assertThat(refusal("SELECT 1" + " ".repeat(1 << 20), Access.ALL).code()).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(refusal("SELECT 1 IN (" + "1,".repeat(120_000) + "1)", Access.ALL)
+                        .code())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(refusal("FROM readings" + ", readings".repeat(100), Access.ALL))
+                .hasMessageContaining("at most 100");
+    }
+
+    @Test
+    void eachStatementNeedsItsRightOnEachTable() {
+        Access reader = (right, table) -> right == Access.Right.READ && table.equals("readings");
+        Access stranger = (_, table) -> table.equals("other");
+        assertThat(rows("SELECT count(*) FROM readings", reader)).hasToString("[[100]]");
+
+        for (String statement : List.of(
+                "INSERT INTO readings (wh) VALUES (1)",
+                "ALTER TABLE readings ADD a INT",
+                "DROP MATERIALIZED VIEW view103",
+                "CREATE TABLE other (a INT)",
+                "CANCEL QUERY 'n1:1'")) {
+            assertThat(refusal(statement, reader).code()).as(statement).isEqualTo(ErrorCode.FORBIDDEN);
+        }
+        for (String statement : List.of(
+                "SELECT count(*) FROM readings",
+                "SELECT (FROM view103)",
+                "DESCRIBE readings",
+                "CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM readings")) {
+            assertThat(refusal(statement, stranger).code()).as(statement).isEqualTo(ErrorCode.FORBIDDEN);
+        }
+        for (String listing : List.of("SHOW TABLES", "FROM system.columns", "FROM system.queries")) {
+            assertThat(rows(listing, reader)).as(listing).isNotEmpty();
+            assertThat(rows(listing, stranger)).as(listing).isEmpty();
+        }
+    }
+
+    @Test
+    void anUnreadLongQueryDelaysOnlyOtherLongOnes() {
+        String scan = "SELECT count(*) FROM readings";
+        try (QueryResult _ = sql.execute(request(scan, 60_000), Access.ALL)) {
+            TidewaterException refusal =
+                    catchThrowableOfType(TidewaterException.class, () -> sql.execute(request(scan, 1_000), Access.ALL));
+            assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+            assertThat(refusal.problem().retryAfterMillis()).isPositive();
+            assertThat(rows(scan + " WHERE ts > '2100-01-01'", Access.ALL)).hasToString("[[0]]");
+        }
+        assertThat(rows(scan, Access.ALL)).hasToString("[[100]]");
+    }
+
+    @Test
+    void aStatementIsDescribedWithoutItsParameters() {
+        SqlService.Description select =
+                sql.describe("SELECT sum(wh) AS total, now() FROM readings WHERE ts > $1 AND feeder = $2", Access.ALL);
+        assertThat(select.parameters()).map(ResultColumn::sqlType).containsExactly("TIMESTAMP", "INTEGER");
+        assertThat(select.columns()).map(ResultColumn::sqlType).containsExactly("HUGEINT", "TIMESTAMPTZ");
+        assertThat(select.columns()).map(ResultColumn::name).containsExactly("total", "now()");
+        assertThat(sql.describe("INSERT INTO readings (wh, ts) VALUES ($1, $2)", Access.ALL)
+                        .parameters())
+                .map(ResultColumn::sqlType)
+                .containsExactly("BIGINT", "TIMESTAMP");
+    }
+
+    @Test
+    void aCachedPlanDoesNotKeepAParametersType() {
+        String statement =
+                "SELECT sum(feeder * 0 + $1) FROM readings WHERE feeder = $2 AND false OR _position % 4294967296 = 1";
+        assertThat(rows(statement, Access.ALL, 2, 0)).hasToString("[[2]]");
+        assertThat(rows(statement, Access.ALL, 2.5, 0)).hasToString("[[2.5]]");
+    }
+
+    private static QueryRequest request(String statement, int timeoutMillis, Object... parameters) {
+        return new QueryRequest(
+                statement, Arrays.asList(parameters), List.of(), List.of(), false, Level.REPLICATED, timeoutMillis);
+    }
+
+    private static List<List<Object>> rows(String statement, Access access, Object... parameters) {
+        try (QueryResult result = sql.execute(request(statement, 60_000, parameters), access)) {
+            List<ColumnBatch> batches = new ArrayList<>();
+            for (ColumnBatch batch = result.next(); batch != null; batch = result.next()) {
+                batches.add(batch);
+            }
+            return Results.rowsOf(batches);
+        }
+    }
+
+    private static TidewaterException refusal(String statement, Access access) {
+        TidewaterException refusal = catchThrowableOfType(TidewaterException.class, () -> rows(statement, access));
+        assertThat(refusal).as("the refusal").isNotNull();
+        return refusal;
+    }
+}

@@ -1,0 +1,146 @@
+package io.tidewater.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.server.sql.Answer;
+import io.tidewater.server.sql.GeneratedQuery;
+import io.tidewater.server.sql.PlainDuck;
+import io.tidewater.server.sql.QueryGenerator;
+import io.tidewater.server.sql.SampleTables;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Three nodes, with rows in both tiers, must answer as one plain DuckDB does. {@code -Dtidewater.queries=10000} runs
+ * more queries, and {@code -Dtidewater.seed=N} starts at another one.
+ */
+class DifferentialSqlTest {
+    private static final int DEFAULT_QUERIES = 300;
+    private static final int QUERIES = Integer.getInteger("tidewater.queries", DEFAULT_QUERIES);
+    private static final long FIRST_SEED = Long.getLong("tidewater.seed", 1);
+    private static final int MAX_REPORTED = 20;
+    private static final List<String> STRATEGIES = List.of(
+            "partial aggregate", "broadcast join", "top-N", "filtered rows", "partial rows of view", "prunes by");
+
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+    private static PlainDuck plain;
+
+    private int refusedByBoth;
+
+    @BeforeAll
+    static void load(@TempDir Path directory) throws IOException, SQLException {
+        cluster = new InProcessCluster(
+                directory,
+                Map.of("seal.interval", "1h", "compaction.enabled", "false", "query.small_table_rows", "100"));
+        client = cluster.client().build();
+        plain = new PlainDuck();
+        new SampleTables(client, plain, 1).load();
+    }
+
+    @AfterAll
+    static void stop() throws SQLException {
+        client.close();
+        cluster.close();
+        plain.close();
+    }
+
+    @Test
+    void theRowsLieInBothTiersAndOnSeveralNodes() {
+        assertThat(explain(GeneratedQuery.of("ANALYZE SELECT g, sum(n) FROM facts GROUP BY g")))
+                .containsPattern("hot tier: [2-9] fragments")
+                .containsPattern("cold tier: [1-9]\\d* fragments, [1-9]\\d* files");
+    }
+
+    @Test
+    void generatedQueriesGetThePlainAnswer() throws SQLException {
+        List<String> failures = new ArrayList<>();
+        Map<String, Integer> uses = new TreeMap<>();
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + QUERIES && failures.size() < MAX_REPORTED; seed++) {
+            GeneratedQuery query = QueryGenerator.generate(seed);
+            int refusedBefore = refusedByBoth;
+            Optional<String> difference = difference(query, false);
+            if (difference.isPresent()) {
+                failures.add("-Dtidewater.seed=%d: %s%n  %s %s%n"
+                        .formatted(seed, difference.get(), query.sql(), query.parameters()));
+            } else if (refusedByBoth == refusedBefore && seed < FIRST_SEED + DEFAULT_QUERIES) {
+                STRATEGIES.stream().filter(explain(query)::contains).forEach(used -> uses.merge(used, 1, Integer::sum));
+            }
+        }
+        System.out.printf(
+                "%d queries, of which both refused %d; the first %d used %s%n",
+                QUERIES, refusedByBoth, DEFAULT_QUERIES, uses);
+        assertThat(String.join("", failures)).isEmpty();
+        if (QUERIES >= DEFAULT_QUERIES) {
+            assertThat(uses).containsOnlyKeys(STRATEGIES);
+            assertThat(refusedByBoth).isLessThan(QUERIES / 20);
+        }
+    }
+
+    @Test
+    void trickyQueriesGetThePlainAnswer() throws IOException, SQLException {
+        List<String> failures = new ArrayList<>();
+        try (InputStream in = getClass().getResourceAsStream("tricky-queries.sql")) {
+            for (String sql : new String(in.readAllBytes(), UTF_8).lines().toList()) {
+                if (!sql.isBlank() && !sql.startsWith("--")) {
+                    plain.query(sql);
+                    difference(GeneratedQuery.of(sql), true)
+                            .ifPresent(found -> failures.add(found + "\n  " + sql + "\n"));
+                }
+            }
+        }
+        assertThat(String.join("", failures)).isEmpty();
+    }
+
+    private Optional<String> difference(GeneratedQuery query, boolean compareNames) throws SQLException {
+        plain.execute("SET search_path = '%s'".formatted(query.usesHiddenColumns() ? "positioned,main" : "main"));
+        Answer expected = null;
+        String refusal = "";
+        try {
+            expected = plain.query(query.plainSql());
+        } catch (SQLException e) {
+            refusal = e.getMessage();
+        }
+        try {
+            Answer actual =
+                    Answer.of(client.query(query.sql(), query.parameters().toArray()));
+            if (expected == null) {
+                return Optional.of("it should fail with " + refusal);
+            }
+            return compareNames && !actual.names().equals(expected.names())
+                    ? Optional.of("names are %s, not %s".formatted(actual.names(), expected.names()))
+                    : actual.differenceFrom(expected, query.ordered());
+        } catch (TidewaterException e) {
+            boolean rightly = expected == null && e.code() == ErrorCode.INVALID_SQL;
+            refusedByBoth += rightly ? 1 : 0;
+            return rightly ? Optional.empty() : Optional.of(e.code() + ": " + e.getMessage());
+        } finally {
+            plain.execute("RESET search_path");
+        }
+    }
+
+    private static String explain(GeneratedQuery query) {
+        return Answer.of(client.query(
+                        "EXPLAIN " + query.sql(), query.parameters().toArray()))
+                .rows()
+                .stream()
+                .map(row -> row.getFirst().toString())
+                .collect(Collectors.joining("\n"));
+    }
+}

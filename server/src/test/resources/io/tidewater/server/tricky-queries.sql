@@ -1,0 +1,106 @@
+-- One query a line. Each must give the same names, types and rows as in a plain DuckDB.
+
+-- DISTINCT aggregates do not combine from their parts.
+SELECT count(DISTINCT k), sum(DISTINCT n), avg(DISTINCT x), count(DISTINCT s) FILTER (WHERE ok), count(*) FROM facts
+SELECT g, count(DISTINCT g), count(DISTINCT (k, s)), string_agg(DISTINCT s, ',' ORDER BY s) FROM facts GROUP BY g
+SELECT g, count(DISTINCT k), stddev(x), var_pop(n), arg_min(s, id), arg_max(id, id) FROM facts GROUP BY g
+
+-- Aliases that shadow columns.
+SELECT n % 2 AS n, count(*) FROM facts GROUP BY n
+SELECT g, sum(n) AS n FROM facts GROUP BY g HAVING n > 0
+SELECT g + 1 AS g, sum(n) AS n FROM facts GROUP BY g HAVING g > 3 AND sum(n) > 0
+SELECT -id AS id FROM facts ORDER BY id LIMIT 3
+SELECT -id AS id FROM facts ORDER BY id + 0 LIMIT 3
+SELECT id, -n AS n FROM facts WHERE n > 17
+SELECT id, n + 1 AS next, next * 2 AS twice FROM facts WHERE next > 18 ORDER BY twice, id LIMIT 4
+SELECT sum(n) AS total, total / count(*) AS mean FROM facts
+SELECT * REPLACE (-id AS id) FROM facts ORDER BY id LIMIT 3
+SELECT * RENAME (id AS k, k AS id) FROM events ORDER BY k DESC LIMIT 3
+SELECT g AS k1, count(*) AS s1 FROM facts AS partial GROUP BY g ORDER BY s1, k1 LIMIT 2
+
+-- Macros that hide an aggregate, or make rows.
+SELECT geomean(id + 1), wavg(x, id) FROM facts LIMIT 1
+SELECT length(json_group_array(g)) FROM facts WHERE g = 1 LIMIT 1
+SELECT id, unnest(range(n)) AS part FROM facts WHERE n < 3 ORDER BY id, part LIMIT 5
+SELECT (SELECT sum(f.n)) AS total FROM facts f LIMIT 1
+
+-- A sample is of the whole table, and is taken before WHERE.
+SELECT count(*) FROM facts USING SAMPLE 10 ROWS
+SELECT count(*) FROM facts TABLESAMPLE reservoir(17 ROWS)
+SELECT count(*) < 50 FROM facts WHERE ok USING SAMPLE 50 ROWS
+SELECT count(*) FROM (SELECT id FROM facts LIMIT 10 PERCENT)
+SELECT count(*) FROM (SELECT id FROM facts LIMIT 120 OFFSET 950)
+
+-- No rows, no keys, and constant keys.
+SELECT count(*), sum(n), avg(x), min(g), stddev(x), count(DISTINCT g), arg_max(n, x) FROM vacant
+SELECT 1, count(*) FROM vacant GROUP BY ALL
+SELECT 'a', count(*) FROM vacant GROUP BY 1
+SELECT 'a', NULL AS nothing, count(*) FROM facts GROUP BY 1, 2
+SELECT 1 FROM facts HAVING true
+SELECT 1 FROM vacant GROUP BY ()
+SELECT DISTINCT 1 FROM facts
+SELECT DISTINCT 1, g FROM vacant
+SELECT g, count(*) FROM vacant GROUP BY ROLLUP (g)
+SELECT g, ok, grouping(g, ok), count(DISTINCT k), var_samp(x) FROM facts GROUP BY GROUPING SETS ((g), (ok), (g), ())
+SELECT count(*) FROM facts WHERE false
+
+-- Numbers at their limits.
+SELECT sum(big), avg(big), sum(w), avg(w), sum(ok), bit_xor(big), sum(CAST(big AS HUGEINT) * 3) FROM facts
+SELECT g, round(var_samp(1e9 + id), 2), round(stddev_pop(1e8 + x), 5), var_pop(0.1 + 0 * id) = 0 FROM facts GROUP BY g
+SELECT sum(x / 0), max(x / 0), min(x / 0), count(DISTINCT x / 0), avg(1 / x) FROM facts
+SELECT count(*) FROM facts WHERE big = 9223372036854775807::DOUBLE
+SELECT count(*) FROM facts WHERE big > 99999999999999999999 OR n < 99999999999
+SELECT count(*) FROM facts WHERE n IN (3, 4294967299)
+SELECT count(*) FROM facts WHERE ts < 'infinity' AND d > '-infinity' AND k = '7'
+SELECT epoch(avg(ts)) // 60, CAST(sum(m) AS TEXT), CAST(max(CAST(ts AS TIME)) AS TEXT) FROM facts
+
+-- Collations, and text that is not the column's.
+SELECT count(*) FROM facts WHERE s = 'a' COLLATE nocase
+SELECT count(*) FROM events WHERE s COLLATE nocase IN ('OIL')
+SELECT count(*) FROM (SELECT s COLLATE nocase AS word, count(*) FROM facts GROUP BY word)
+SELECT count(*) FROM events WHERE s = 'o''clock' OR s = '"; DROP TABLE events; --'
+
+-- Ways to name columns without spelling them.
+SELECT CAST(dims AS TEXT) FROM dims
+SELECT #2, count(*) FROM dims GROUP BY 1
+SELECT a, b FROM dims AS d(a, b) WHERE b > 4
+SELECT id FROM dims AS d(g, id) WHERE id > 4
+SELECT max(COLUMNS('^[gn]$')), count(COLUMNS('^[gn]$')) FROM facts
+SELECT COLUMNS(lambda c: c LIKE 'i%') FROM dims ORDER BY ALL DESC LIMIT 3
+SELECT count(*) FROM facts NATURAL JOIN dims
+SELECT (SELECT CAST(row(*COLUMNS(d.*)) AS TEXT)) AS whole FROM dims d
+SELECT CAST(struct_pack(g, ok) AS TEXT) AS pair, count(*) FROM facts GROUP BY g, ok
+SELECT DISTINCT ON (g) g, id FROM facts ORDER BY g, id DESC LIMIT 4
+SELECT s.upper() AS loud, count(*) FROM facts GROUP BY loud
+SELECT count(*) FROM facts WHERE len(list_filter([1, 2, g], lambda n: n > 1)) = 2
+
+-- Joins whose sides cannot be filtered first.
+SELECT f.id, e.id FROM facts f ASOF JOIN events e ON f.k = e.k AND f.ts >= e.ts WHERE e.n > 4
+SELECT count(*), count(e.id) FROM facts f ASOF LEFT JOIN events e USING (k, ts) WHERE f.g < 5
+SELECT count(*) FROM dims d POSITIONAL JOIN events e WHERE d.id IS NULL
+SELECT g, count(*) FROM facts FULL JOIN dims USING (g) WHERE g > 6 GROUP BY g
+SELECT g, count(*), sum(dims.m) FROM facts LEFT JOIN dims USING (g) WHERE g < 4 GROUP BY g
+SELECT count(*) FROM dims SEMI JOIN facts ON dims.id = facts.k AND n > 15 WHERE s = 'a' OR g > 5
+SELECT d.id, top.id FROM dims d, LATERAL (SELECT id FROM facts WHERE g = d.g ORDER BY id DESC LIMIT 2) top
+SELECT g, (SELECT count(*) FROM dims WHERE dims.g = facts.g) AS matches, sum(n) FROM facts GROUP BY g
+SELECT id, (SELECT max(n + d.id) FROM events) AS most FROM dims d
+
+-- CTEs, pivots and the rest.
+WITH facts AS (SELECT * FROM facts WHERE g = 1), dims AS (SELECT count(*) AS n FROM facts) SELECT * FROM dims
+WITH RECURSIVE walk(id) AS (SELECT 1::BIGINT UNION SELECT d.g FROM walk JOIN dims d USING (id)) SELECT * FROM walk
+WITH RECURSIVE dims AS (SELECT max(id) AS id FROM dims UNION ALL SELECT id - 5 FROM dims WHERE id > 0) FROM dims
+WITH totals AS (SELECT g, sum(n) AS n FROM facts GROUP BY g) SELECT a.g, b.g FROM totals a JOIN totals b ON a.n < b.n
+(SELECT id FROM facts ORDER BY id LIMIT 7) ORDER BY id DESC LIMIT 2
+PIVOT (SELECT g, ok, n FROM facts) ON ok IN (true AS yes, false AS no) USING sum(n)
+SELECT * FROM dims PIVOT (count(*) FOR s IN ('a', 'oil') GROUP BY g)
+UNPIVOT (SELECT id, g, n FROM facts WHERE id < 5) ON g, n INTO NAME which VALUE amount
+SELECT i, count(f.id) FROM range(10) r(i) LEFT JOIN facts f ON f.g = i GROUP BY i
+SELECT * FROM (VALUES (1, 'x'), (2, NULL)) v(a, b), unnest([3, 4]) WITH ORDINALITY u(c, d)
+SELECT CAST(json_object('a', g) -> 'a' AS TEXT) AS a, json_object('b', s) ->> 'b' AS b FROM dims
+SELECT CAST([1, 2, 3][:-:2] AS TEXT) AS odd, {'a': 1}.a AS one, 2 ** 3 AS eight, -(-3), ~1, 5 = ALL (SELECT 5) AS same
+SELECT date_trunc('day', tz AT TIME ZONE 'Europe/Berlin') AS day, count(*) FROM facts GROUP BY day
+SELECT (SELECT sum(n) FROM hourly) = (SELECT count(*) FROM facts WHERE n IS DISTINCT FROM 3) AS agree
+SELECT * FROM hourly WHERE hour >= '2026-03-27 11:30:00' AND g IN (1, 2)
+SELECT now() = (SELECT max(now()) FROM facts) AS once, count(*) FROM facts WHERE ts < now() + INTERVAL 900 YEAR
+SELECT replace(replace(replace(s, 'a', 'aaaaa'), 'a', 'bbbbb'), 'b', 'ccccc') AS long, printf('%5d', g) AS padded, lpad(s, 4, '.') AS p, levenshtein(s, 'oil') AS far, s || s AS twice FROM dims
+SELECT len(range(g)) AS a, len(generate_series(10, g, -2)) AS b, len(range(ts, ts + INTERVAL 1 DAY, INTERVAL 1 HOUR)) AS c, len(list_resize([g], 3)) AS d, reservoir_quantile(1, 0.5, 10) AS e FROM facts GROUP BY g, ts
