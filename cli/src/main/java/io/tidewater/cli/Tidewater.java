@@ -36,6 +36,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DownCommand.class,
             StatusCommand.class,
             SqlCommand.class,
+            LoadCommand.class,
             WatermarksCommand.class,
             WaitCommand.class,
             Bench.class,

@@ -109,6 +109,7 @@ public final class RowAssembler {
         return rows;
     }
 
+    /** Makes the batch, and starts afresh. */
     public ColumnBatch finish() {
         if (rows == 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The body has no rows");
@@ -116,6 +117,7 @@ public final class RowAssembler {
         while (builder.rowCount() < rows) {
             builder.column(0).addNull();
         }
+        rows = 0;
         return builder.buildForWrite();
     }
 

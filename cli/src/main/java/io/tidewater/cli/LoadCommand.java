@@ -1,0 +1,106 @@
+package io.tidewater.cli;
+
+import io.tidewater.bench.Target;
+import io.tidewater.cli.load.Convention;
+import io.tidewater.cli.load.LoadOptions;
+import io.tidewater.cli.load.Loader;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Level;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "load",
+        description = "Loads CSV, JSON Lines or Parquet files, also gzipped. Running it again adds nothing twice.")
+final class LoadCommand extends Subcommand {
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table;
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "Named .parquet, .json, .jsonl or .ndjson; any other is CSV.")
+    private List<Path> files;
+
+    @Option(names = "--create", description = "Makes the table from the first file, if it does not exist.")
+    private boolean create;
+
+    @Option(
+            names = "--level",
+            paramLabel = "L",
+            description = "replicated (default) or durable. Accepted rows are waited for, too.")
+    private Level level = Level.REPLICATED;
+
+    @Option(
+            names = "--dates",
+            paramLabel = "day-first|month-first",
+            description = "How to read 01/02/2007, if the file does not show it.")
+    private @Nullable String dates;
+
+    @Option(
+            names = "--decimal",
+            paramLabel = "point|comma",
+            description = "How to read 1,234 and 1.234, if the file does not show it.")
+    private @Nullable String decimal;
+
+    @Option(
+            names = "--delimiter",
+            paramLabel = "C",
+            description = "Default: the comma, semicolon, tab or bar that fits.")
+    private @Nullable Character delimiter;
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "For CSV that is not UTF-8 and has no byte order mark.")
+    private @Nullable Charset encoding;
+
+    @Option(names = "--null", paramLabel = "TEXT", description = "A field that means null. May be repeated.")
+    private List<String> nullTexts = new ArrayList<>();
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Override
+    public Integer call() throws IOException {
+        Set<Convention> given = new HashSet<>();
+        choose("--dates", dates, Map.of("day-first", Convention.DAY_FIRST, "month-first", Convention.MONTH_FIRST))
+                .ifPresent(given::add);
+        choose("--decimal", decimal, Map.of("point", Convention.POINT, "comma", Convention.COMMA))
+                .ifPresent(given::add);
+        Target target = Bench.targetOf(cluster.api(0), null);
+        try (TidewaterClient client =
+                TidewaterClient.builder(target.addresses()).key(target.key()).build()) {
+            new Loader(
+                            client,
+                            table,
+                            new LoadOptions(create, level, delimiter, encoding, given, nullTexts),
+                            out(),
+                            err())
+                    .load(files);
+        }
+        return 0;
+    }
+
+    private static Optional<Convention> choose(String option, @Nullable String word, Map<String, Convention> choices) {
+        if (word != null && !choices.containsKey(word)) {
+            throw new IllegalArgumentException(
+                    "%s takes %s".formatted(option, String.join(" or ", new TreeSet<>(choices.keySet()))));
+        }
+        return Optional.ofNullable(word).map(choices::get);
+    }
+}

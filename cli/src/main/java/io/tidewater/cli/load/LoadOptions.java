@@ -1,0 +1,21 @@
+package io.tidewater.cli.load;
+
+import io.tidewater.core.Level;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the user says of the files. Whatever is null is found from each file.
+ *
+ * @param given how numbers and dates are spelled, where the user says so
+ * @param nullTexts fields that mean null, besides the usual ones
+ */
+public record LoadOptions(
+        boolean create,
+        Level level,
+        @Nullable Character delimiter,
+        @Nullable Charset encoding,
+        Set<Convention> given,
+        List<String> nullTexts) {}

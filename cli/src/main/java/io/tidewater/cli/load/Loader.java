@@ -1,0 +1,192 @@
+package io.tidewater.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.client.Producer;
+import io.tidewater.client.QueryResult;
+import io.tidewater.client.Table;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.query.sql.tree.SqlPrinter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
+ * by its own text alone. A second run therefore finds how many batches are written and goes on from there.
+ */
+public final class Loader {
+    /** Both are part of a producer's meaning: a resumed file must be cut at the same rows. */
+    private static final int BATCH_BYTES = 1 << 20;
+
+    private static final int BYTES_PER_VALUE = 16;
+    private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final TidewaterClient client;
+    private final String tableName;
+    private final LoadOptions options;
+    private final PrintWriter out;
+    private final PrintWriter progress;
+    private long progressNanos = System.nanoTime();
+
+    public Loader(
+            TidewaterClient client, String tableName, LoadOptions options, PrintWriter out, PrintWriter progress) {
+        this.client = client;
+        this.tableName = tableName;
+        this.options = options;
+        this.out = out;
+        this.progress = progress;
+    }
+
+    public void load(List<Path> files) throws IOException {
+        for (Path file : files) {
+            if (!Files.isRegularFile(file)) {
+                throw new IOException(file + " is not a file");
+            }
+        }
+        for (Path file : files) {
+            load(file);
+        }
+        if (options.level() == Level.DURABLE) {
+            // A cut covers the rows of an interrupted earlier run too.
+            try (QueryResult latest = client.query("SELECT 1 FROM " + SqlPrinter.identifier(tableName) + " LIMIT 0")) {
+                Deadline.afterMillis(Long.MAX_VALUE)
+                        .await(client.whenReached(
+                                Level.DURABLE.label(), List.of(latest.cut()), Duration.ofMinutes(10)));
+            }
+            out.println("All rows are durable.");
+        }
+    }
+
+    private void load(Path file) throws IOException {
+        Optional<Table> existing = findTable();
+        Set<String> columnNames = existing.stream()
+                .flatMap(table -> table.schema().columns().stream())
+                .map(column -> Records.comparable(column.name()))
+                .collect(Collectors.toSet());
+        Survey.Findings findings;
+        try (Records records = Records.open(file, options, columnNames)) {
+            findings = Survey.of(records, existing.map(Table::schema).orElse(null), options, rows -> {
+                if (rows % 4_096 == 0) {
+                    report("%s: checked %,d rows".formatted(file, rows));
+                }
+            });
+        } catch (IOException | UncheckedIOException e) {
+            throw new IOException("%s: %s. Nothing of this file was written".formatted(file, e.getMessage()), e);
+        }
+        Table table = existing.isPresent() ? existing.get() : createTable(file, findings);
+        try (Records records = Records.open(file, options, columnNames);
+                Producer producer = table.producer(producerId(file))) {
+            long skipped = send(file, records, findings, table, producer);
+            producer.flush().join();
+            out.printf(
+                    "%s: loaded %,d rows%s%n",
+                    file,
+                    findings.rowCount() - skipped,
+                    skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
+        } catch (CompletionException e) {
+            throw TidewaterException.from(e);
+        }
+    }
+
+    /** Returns how many rows were already there. */
+    private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer)
+            throws IOException {
+        Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
+        long batchesToSkip = producer.nextSequence();
+        long skipped = 0;
+        long weight = 0;
+        for (long row = 1; row <= findings.rowCount(); row++) {
+            if (!records.next()) {
+                throw new IOException(file + " changed while it was being loaded");
+            }
+            weight += weightOf(records);
+            if (batchesToSkip > 0) {
+                skipped++;
+            } else {
+                conversion.addRow(records);
+            }
+            if (weight >= BATCH_BYTES || row == findings.rowCount()) {
+                if (batchesToSkip-- <= 0) {
+                    producer.send(conversion.build());
+                }
+                weight = 0;
+                report("%s: sent %,d of %,d rows".formatted(file, row, findings.rowCount()));
+            }
+        }
+        return skipped;
+    }
+
+    private static long weightOf(Records records) {
+        long weight = BYTES_PER_VALUE;
+        for (int index = 0; index < records.names().size(); index++) {
+            String field = records.value(index);
+            weight += BYTES_PER_VALUE + (field == null ? 0 : field.length());
+        }
+        return weight;
+    }
+
+    private Optional<Table> findTable() {
+        try {
+            return Optional.of(client.table(tableName));
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            if (!options.create()) {
+                throw new TidewaterException(e.code(), e.getMessage() + ". Add --create to make it from the file", e);
+            }
+            return Optional.empty();
+        }
+    }
+
+    private Table createTable(Path file, Survey.Findings findings) throws IOException {
+        if (findings.readings().isEmpty()) {
+            throw new IOException(file + " has no columns to make a table from");
+        }
+        String statement = findings.readings().stream()
+                .map(reading -> SqlPrinter.identifier(reading.name()) + " " + reading.type())
+                .collect(Collectors.joining(", ", "CREATE TABLE " + SqlPrinter.identifier(tableName) + " (", ")"));
+        client.query(statement).close();
+        out.println(statement);
+        return client.table(tableName);
+    }
+
+    private void report(String line) {
+        if (System.nanoTime() - progressNanos >= PROGRESS_NANOS) {
+            progressNanos = System.nanoTime();
+            progress.println(line);
+        }
+    }
+
+    static String producerId(Path file) throws IOException {
+        try (DigestInputStream content =
+                new DigestInputStream(Records.bytesOf(file), MessageDigest.getInstance("SHA-256"))) {
+            content.getMessageDigest()
+                    .update((file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/").getBytes(UTF_8));
+            content.transferTo(OutputStream.nullOutputStream());
+            return "load-1-"
+                    + HexFormat.of().formatHex(content.getMessageDigest().digest(), 0, 16);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("Every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,161 @@
+package io.tidewater.cli.load;
+
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.sql.tree.SqlPrinter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
+final class ParquetRecords implements Records {
+    private final Path file;
+    private final boolean unpacked;
+    private final Connection database;
+    private final ResultSet rows;
+    private final List<String> names = new ArrayList<>();
+    private final List<ColumnType> types = new ArrayList<>();
+    private final @Nullable String[] values;
+    private long rowNumber;
+
+    ParquetRecords(Path given) throws IOException {
+        // Parquet is read from its end, so a gzipped file is unpacked first.
+        unpacked = Records.isGzipped(given);
+        file = unpacked ? Files.createTempFile("tidewater-", ".parquet") : given;
+        if (unpacked) {
+            try (InputStream bytes = Records.bytesOf(given)) {
+                Files.copy(bytes, file, StandardCopyOption.REPLACE_EXISTING);
+            }
+        }
+        Properties settings = new Properties();
+        settings.putAll(Map.of(
+                "threads",
+                "2",
+                "jdbc_stream_results",
+                "true",
+                "autoinstall_known_extensions",
+                "false",
+                "autoload_known_extensions",
+                "false"));
+        try {
+            database = DriverManager.getConnection("jdbc:duckdb:", settings);
+            database.createStatement().execute("SET TimeZone = 'UTC'");
+            List<String> texts = new ArrayList<>();
+            try (ResultSet none = select("*", " LIMIT 0")) {
+                ResultSetMetaData columns = none.getMetaData();
+                for (int column = 1; column <= columns.getColumnCount(); column++) {
+                    names.add(columns.getColumnName(column));
+                    types.add(typeOf(columns, column));
+                    texts.add(asText(columns.getColumnTypeName(column))
+                            .formatted(SqlPrinter.identifier(names.getLast())));
+                }
+            }
+            rows = select(String.join(", ", texts), "");
+        } catch (SQLException e) {
+            throw unreadable(e);
+        }
+        values = new String[names.size()];
+    }
+
+    private ResultSet select(String columns, String limit) throws SQLException {
+        PreparedStatement statement = database.prepareStatement(
+                "SELECT " + columns + " FROM read_parquet(?, hive_partitioning = false)" + limit);
+        // DuckDB takes a path as a pattern.
+        statement.setString(1, file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
+        return statement.executeQuery();
+    }
+
+    private static String asText(String sqlType) {
+        if (sqlType.matches("(STRUCT|MAP).*|.*]")) {
+            return "to_json(%s)::TEXT";
+        }
+        return sqlType.equals("BLOB") ? "to_base64(%s)" : "%s::TEXT";
+    }
+
+    private static ColumnType typeOf(ResultSetMetaData columns, int column) throws SQLException {
+        return switch (columns.getColumnTypeName(column).replaceFirst("^DECIMAL\\([\\d, ]+\\)$", "DECIMAL")) {
+            case "BOOLEAN" -> ColumnType.BOOLEAN;
+            case "TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT" -> ColumnType.INTEGER;
+            case "BIGINT", "UINTEGER" -> ColumnType.BIGINT;
+            case "UBIGINT" -> ColumnType.decimal(20, 0);
+            case "FLOAT" -> ColumnType.REAL;
+            case "DOUBLE" -> ColumnType.DOUBLE;
+            case "DECIMAL" -> ColumnType.decimal(columns.getPrecision(column), columns.getScale(column));
+            case "DATE" -> ColumnType.DATE;
+            case "TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS" -> ColumnType.TIMESTAMP;
+            case "TIMESTAMP WITH TIME ZONE", "TIMESTAMPTZ", "TIMESTAMPTZ_NS" -> ColumnType.TIMESTAMPTZ;
+            case "BLOB" -> ColumnType.BLOB;
+            case "UUID" -> ColumnType.UUID;
+            default -> ColumnType.TEXT;
+        };
+    }
+
+    @Override
+    public boolean next() throws IOException {
+        try {
+            boolean more = rows.next();
+            for (int index = 0; more && index < values.length; index++) {
+                values[index] = rows.getString(index + 1);
+            }
+            rowNumber++;
+            return more;
+        } catch (SQLException e) {
+            throw unreadable(e);
+        }
+    }
+
+    @Override
+    public List<String> names() {
+        return names;
+    }
+
+    @Override
+    public @Nullable String value(int index) {
+        return values[index];
+    }
+
+    @Override
+    public Form form(int index) {
+        return types.get(index).equals(ColumnType.TEXT) ? Form.STRING : Form.LITERAL;
+    }
+
+    @Override
+    public String place() {
+        return "row " + rowNumber;
+    }
+
+    @Override
+    public Optional<ColumnType> declaredType(int index) {
+        return Optional.of(types.get(index));
+    }
+
+    @Override
+    public void close() throws IOException {
+        try {
+            database.close();
+        } catch (SQLException e) {
+            throw unreadable(e);
+        } finally {
+            if (unpacked) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private static IOException unreadable(SQLException cause) {
+        return new IOException("it cannot be read as Parquet: " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,148 @@
+package io.tidewater.cli.load;
+
+import io.tidewater.core.schema.ColumnType;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.Month;
+import java.time.temporal.ChronoField;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites the spellings that spreadsheets and people use into the one that a write takes. */
+final class Spellings {
+
+    private static final Pattern POINT_NUMBER = number(",", "\\.");
+    private static final Pattern COMMA_NUMBER = number(".", ",");
+    private static final Pattern NOT_FINITE = Pattern.compile("(?i)nan|[-+]?inf(inity)?");
+
+    private static final String TIME =
+            "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?"
+                    + "[ \u202F]?(?<half>[AP]M)? ?(?<zone>Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?";
+    private static final Pattern YEAR_FIRST = date("(?<year>\\d{4})[-/.](?<month>\\d{1,2})[-/.](?<day>\\d{1,2})");
+    private static final Pattern DOTTED = date("(?<day>\\d{1,2})\\. ?(?<month>\\d{1,2})\\. ?(?<year>\\d{4})");
+    private static final Pattern DAY_THEN_NAME =
+            date("(?:[a-z]+, )?(?<day>\\d{1,2})[-. ]+(?<month>[a-z]{3,9})[-., ]+(?<year>\\d{4})");
+    private static final Pattern NAME_THEN_DAY =
+            date("(?:[a-z]+, )?(?<month>[a-z]{3,9})\\.? (?<day>\\d{1,2}),? (?<year>\\d{4})");
+    private static final Pattern DAY_THEN_MONTH = date("(?<day>\\d{1,2})[-/](?<month>\\d{1,2})[-/](?<year>\\d{4})");
+    private static final Pattern MONTH_THEN_DAY = date("(?<month>\\d{1,2})[-/](?<day>\\d{1,2})[-/](?<year>\\d{4})");
+    private static final Pattern PACKED = date("(?<year>\\d{4})(?<month>\\d\\d)(?<day>\\d\\d)");
+    private static final List<Pattern> DAY_FIRST_FORMS =
+            List.of(YEAR_FIRST, DAY_THEN_MONTH, DOTTED, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
+    private static final List<Pattern> MONTH_FIRST_FORMS =
+            List.of(YEAR_FIRST, MONTH_THEN_DAY, DOTTED, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
+
+    private Spellings() {}
+
+    /** The standard spelling, or null if the text is no value of this sort under the convention. */
+    static @Nullable String standard(String field, ColumnType type, Convention convention) {
+        if (type.kind() == ColumnType.Kind.TEXT) {
+            return field;
+        }
+        String text = field.strip();
+        return switch (convention) {
+            case POINT -> standardNumber(text, POINT_NUMBER, '.');
+            case COMMA -> standardNumber(text, COMMA_NUMBER, ',');
+            case DAY_FIRST -> standardTime(text, DAY_FIRST_FORMS, type);
+            case MONTH_FIRST -> standardTime(text, MONTH_FIRST_FORMS, type);
+            case PLAIN ->
+                type.kind() != ColumnType.Kind.BOOLEAN
+                        ? text
+                        : switch (text.toLowerCase(Locale.ROOT)) {
+                            case "yes", "y" -> "true";
+                            case "no", "n" -> "false";
+                            default -> text;
+                        };
+        };
+    }
+
+    private static @Nullable String standardNumber(String text, Pattern form, char mark) {
+        if (isDigits(text)) {
+            return text;
+        }
+        if (!form.matcher(text).matches()) {
+            return NOT_FINITE.matcher(text).matches() ? text : null;
+        }
+        StringBuilder plain = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            char next = text.charAt(index);
+            if (next == mark || next == '\u2212') {
+                plain.append(next == mark ? '.' : '-');
+            } else if (Character.isLetterOrDigit(next) || next == '-') {
+                plain.append(next);
+            }
+        }
+        return plain.toString();
+    }
+
+    private static boolean isDigits(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
+                return false;
+            }
+        }
+        return !text.isEmpty();
+    }
+
+    private static @Nullable String standardTime(String text, List<Pattern> forms, ColumnType type) {
+        for (Pattern form : forms) {
+            Matcher parts = form.matcher(text);
+            if (parts.matches()) {
+                try {
+                    LocalDate date =
+                            LocalDate.of(number(parts, "year"), month(parts.group("month")), number(parts, "day"));
+                    String time = parts.group("hour") == null ? "" : "T" + time(parts);
+                    return date + (type.kind() == ColumnType.Kind.DATE && time.equals("T00:00") ? "" : time);
+                } catch (DateTimeException e) {
+                    return null;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static String time(Matcher parts) {
+        int hour = number(parts, "hour");
+        if (parts.group("half") != null) {
+            hour = ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+                    + (parts.group("half").equalsIgnoreCase("PM") ? 12 : 0);
+        }
+        String nanos = (Objects.requireNonNullElse(parts.group("fraction"), "") + "000000000").substring(0, 9);
+        String zone = Objects.requireNonNullElse(parts.group("zone"), "");
+        return LocalTime.of(hour, number(parts, "minute"), number(parts, "second"), Integer.parseInt(nanos))
+                + (!zone.isEmpty() && Character.isLetter(zone.charAt(0)) ? "Z" : zone);
+    }
+
+    private static int month(String text) {
+        if (isDigits(text)) {
+            return Integer.parseInt(text);
+        }
+        return Arrays.stream(Month.values())
+                .filter(month -> month.name().startsWith(text.toUpperCase(Locale.ROOT)))
+                .mapToInt(Month::getValue)
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static int number(Matcher parts, String name) {
+        return parts.group(name) == null ? 0 : Integer.parseInt(parts.group(name));
+    }
+
+    /** Digits may stand in groups of three, or in India's groups of two before the last three. */
+    private static Pattern number(String groupMark, String decimalMark) {
+        String gap = "[" + groupMark + "' \u00A0\u202F\u2019]";
+        String whole = "(?:\\d+|[1-9]\\d{0,2}(?:" + gap + "\\d{2,3})*" + gap + "\\d{3})";
+        return Pattern.compile(
+                "[-+\u2212]?(?:" + whole + "(?:" + decimalMark + "\\d*)?|" + decimalMark + "\\d+)(?:[eE][-+]?\\d+)?");
+    }
+
+    private static Pattern date(String day) {
+        return Pattern.compile(day + TIME, Pattern.CASE_INSENSITIVE);
+    }
+}

@@ -1,0 +1,158 @@
+package io.tidewater.cli.load;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The first pass over a file. It checks every row, and settles each column's type and spelling. */
+final class Survey {
+    /** Tried in this order for a new column. */
+    private static final List<ColumnType> GUESSES = List.of(
+            ColumnType.BOOLEAN,
+            ColumnType.BIGINT,
+            ColumnType.DOUBLE,
+            ColumnType.DATE,
+            ColumnType.TIMESTAMP,
+            ColumnType.TIMESTAMPTZ,
+            ColumnType.UUID,
+            ColumnType.TEXT);
+
+    /** How to read the file's column at {@code index} into the table's column {@code name}. */
+    record Reading(int index, String name, ColumnType type, Convention convention) {}
+
+    record Findings(List<Reading> readings, long rowCount) {}
+
+    /** {@code target} is null for a table that is yet to be made, and for a column without a name. */
+    private record Source(String name, @Nullable Column target, List<Trial> trials) {}
+
+    private final Records records;
+    private final @Nullable Schema schema;
+    private final LoadOptions options;
+    private final List<Source> sources = new ArrayList<>();
+    private final Map<Column, Long> lastRowWithValue = new HashMap<>();
+    private long rowCount;
+
+    private Survey(Records records, @Nullable Schema schema, LoadOptions options) {
+        this.records = records;
+        this.schema = schema;
+        this.options = options;
+    }
+
+    /** Without a schema, it guesses one. An IOException says where the file is wrong or ambiguous. */
+    static Findings of(Records records, @Nullable Schema schema, LoadOptions options, LongConsumer progress)
+            throws IOException {
+        Survey survey = new Survey(records, schema, options);
+        survey.addNewSources();
+        while (records.next()) {
+            survey.seeRow();
+            progress.accept(survey.rowCount);
+        }
+        return new Findings(survey.readings(), survey.rowCount);
+    }
+
+    private void addNewSources() throws IOException {
+        while (sources.size() < records.names().size()) {
+            String name = records.names().get(sources.size());
+            if (name.isBlank()) {
+                sources.add(new Source("", null, List.of()));
+            } else if (schema != null) {
+                Column target = targetOf(name, schema);
+                sources.add(new Source(target.name(), target, List.of(new Trial(target.type(), false))));
+            } else if (sources.stream().anyMatch(source -> source.name().equalsIgnoreCase(name))) {
+                throw new IOException("%s: two columns are named %s".formatted(records.place(), name));
+            } else {
+                sources.add(new Source(
+                        name,
+                        null,
+                        records.declaredType(sources.size())
+                                .map(type -> List.of(new Trial(type, false)))
+                                .orElseGet(() -> GUESSES.stream()
+                                        .map(type -> new Trial(type, true))
+                                        .toList())));
+            }
+        }
+    }
+
+    private Column targetOf(String name, Schema table) throws IOException {
+        List<Column> alike = table.find(name)
+                .map(List::of)
+                .orElseGet(() -> table.columns().stream()
+                        .filter(column -> Records.comparable(column.name()).equals(Records.comparable(name)))
+                        .toList());
+        if (alike.size() != 1) {
+            throw new IOException("%s: the table has no column '%s'; it has %s"
+                    .formatted(
+                            records.place(),
+                            name,
+                            table.columns().stream().map(Column::name).collect(Collectors.joining(", "))));
+        }
+        return alike.getFirst();
+    }
+
+    private void seeRow() throws IOException {
+        rowCount++;
+        addNewSources();
+        for (int index = 0; index < sources.size(); index++) {
+            Source source = sources.get(index);
+            String field = records.value(index);
+            if (source.name().isEmpty() && field != null && !field.isBlank()) {
+                throw new IOException(
+                        "%s: column %d has the value '%s' but no name".formatted(records.place(), index + 1, field));
+            }
+            for (Trial trial : source.trials()) {
+                if (field != null
+                        && !trial.isHopeless()
+                        && !Trial.isNull(field, records.form(index), trial.type, options)) {
+                    trial.see(field, records, index, rowCount);
+                    if (source.target() != null
+                            && Long.valueOf(rowCount).equals(lastRowWithValue.put(source.target(), rowCount))) {
+                        throw new IOException("%s: column %s is given twice".formatted(records.place(), source.name()));
+                    }
+                }
+            }
+        }
+        for (Column column : schema == null ? List.<Column>of() : schema.columns()) {
+            if (!column.nullable() && lastRowWithValue.getOrDefault(column, 0L) != rowCount) {
+                throw new IOException("%s, column %s: a value is required".formatted(records.place(), column.name()));
+            }
+        }
+    }
+
+    private List<Reading> readings() throws IOException {
+        Set<Convention> proven = sources.stream()
+                .flatMap(source -> source.trials().stream())
+                .filter(trial -> !trial.isHopeless())
+                .flatMap(trial -> trial.provenConvention().stream())
+                .collect(Collectors.toSet());
+        List<Reading> readings = new ArrayList<>();
+        for (int index = 0; index < sources.size(); index++) {
+            Source source = sources.get(index);
+            for (Trial trial : source.trials()) {
+                boolean lastResort = trial.equals(source.trials().getLast());
+                if (!lastResort && (trial.isHopeless() || !trial.hasValues())) {
+                    continue;
+                }
+                Convention convention =
+                        trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
+                Optional<String> failure = trial.failure(source.name(), convention);
+                if (failure.isEmpty()) {
+                    readings.add(new Reading(index, source.name(), trial.type, convention));
+                    break;
+                } else if (lastResort) {
+                    throw new IOException(failure.get());
+                }
+            }
+        }
+        return readings;
+    }
+}

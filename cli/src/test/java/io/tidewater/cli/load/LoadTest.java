@@ -1,0 +1,110 @@
+package io.tidewater.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.TestCluster;
+import io.tidewater.client.TidewaterClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LoadTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path files;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) {
+        cluster = TestCluster.start(directory, 3, Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aLoadThatIsInterruptedOrRepeatedAddsEachRowOnce() throws Exception {
+        int rows = 600_000;
+        Path file = files.resolve("readings.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(IntStream.range(0, rows)
+                    .mapToObj(row -> row + ";0,5\r\n")
+                    .collect(Collectors.joining("", "ID;kWh\r\n", ""))
+                    .getBytes(UTF_8));
+        }
+        cluster.sql("CREATE TABLE readings (id BIGINT NOT NULL, kwh DECIMAL(9,1))");
+
+        // Another holder of the same ID fences the first run, which stops it as a crash would.
+        CompletableFuture<TestCluster.Result> first =
+                CompletableFuture.supplyAsync(() -> cluster.command("load", "readings", file.toString()));
+        while (!first.isDone()
+                && cluster.sql("SELECT count(*) FROM readings").at("/rows/0/0").asLong() == 0) {
+            Thread.onSpinWait();
+        }
+        try (var client = TidewaterClient.builder(cluster.nativeAddresses()).build()) {
+            client.table("readings").producer(Loader.producerId(file)).close();
+        }
+        first.join();
+
+        assertThat(cluster.command("load", "readings", file.toString(), "--level", "durable")
+                        .out())
+                .contains("an earlier run had loaded", "durable");
+        assertThat(cluster.command("load", "readings", file.toString()).out()).contains("loaded 0 rows");
+        assertThat(cluster.sql("SELECT count(*), count(DISTINCT id), sum(kwh)::BIGINT FROM readings")
+                        .get("rows")
+                        .toString())
+                .isEqualTo("[[%d,%d,%d]]".formatted(rows, rows, rows / 2));
+    }
+
+    @Test
+    void aFileWithOneBadRowWritesNothing() throws IOException {
+        Path file = Files.writeString(files.resolve("bad.csv"), "id\n" + "1\n".repeat(200_000) + "one\n");
+        cluster.sql("CREATE TABLE bad (id BIGINT)");
+
+        TestCluster.Result result = cluster.command("load", "bad", file.toString());
+
+        assertThat(result.exitCode()).isEqualTo(1);
+        assertThat(result.err()).contains("line 200002, column id", "Nothing of this file was written");
+        assertThat(cluster.sql("SELECT count(*) FROM bad").at("/rows/0/0").asLong())
+                .isZero();
+    }
+
+    @Test
+    void aTableIsMadeFromParquetWithItsTypes() throws IOException, SQLException {
+        Path file = files.resolve("every [type].parquet");
+        String values = """
+                SELECT true AS "a ""flag\"\"", 7::INTEGER AS i, 9007199254740993 AS big, 0.1::REAL AS r, 1.234::DOUBLE AS d, 12.30::DECIMAL(20,2) AS m,
+                  DATE '2027-01-05' AS day, TIMESTAMP '2027-01-05 10:00:00.000001' AS ts, TIMESTAMPTZ '2027-01-05 10:00:00+02' AS tz,
+                  '' AS empty, 'NA' AS word, '\\x00\\xFF'::BLOB AS raw, 'f0e1d2c3-b4a5-9687-7869-5a4b3c2d1e0f'::UUID AS id, NULL::INTEGER AS none""";
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("COPY (%s) TO '%s'".formatted(values, file));
+        }
+
+        TestCluster.Result result = cluster.command("load", "made", file.toString(), "--create");
+
+        assertThat(result.exitCode()).as(result.err()).isZero();
+        assertThat(List.of("columns", "rows"))
+                .allSatisfy(part -> assertThat(
+                                cluster.sql("SELECT * FROM made").get(part).toString())
+                        .isEqualTo(cluster.sql(values).get(part).toString()));
+    }
+}
