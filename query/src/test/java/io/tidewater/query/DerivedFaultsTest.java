@@ -28,6 +28,7 @@ class DerivedFaultsTest {
     private static final List<ViewDefinition> VIEWS =
             List.of(Readings.PER_MINUTE, Readings.PER_FEEDER, Readings.TOTAL, Readings.NOTHING);
     private static final int STEPS = 160;
+    private static final int STEPS_BETWEEN_RESTORES = 60;
 
     private final List<Cut> cuts = new ArrayList<>();
     private Random random;
@@ -78,7 +79,9 @@ class DerivedFaultsTest {
 
     private void disturb(int step) {
         int draw = random.nextInt(100);
-        if (draw < 20) {
+        if (step % STEPS_BETWEEN_RESTORES == STEPS_BETWEEN_RESTORES - 1) {
+            restore();
+        } else if (draw < 20) {
             table.seal();
         } else if (draw < 24) {
             table.move(random.nextInt(table.definition().partitionCount()), pick(cluster.running()));
@@ -91,13 +94,19 @@ class DerivedFaultsTest {
         } else if (draw < 39 && table.definition().retentionMillis() > 0) {
             long ageSeconds = (long) (30 * 86_400 * Math.pow(1 - (double) step / STEPS, 3)) + random.nextInt(600);
             table.raiseFloor(Readings.NOW_MICROS - ageSeconds * 1_000_000);
-        } else if (step == STEPS / 2) {
-            cluster.running().forEach(cluster::kill);
-            table.restore();
-            cuts.clear();
-            cuts.add(table.cut());
-            heal();
         }
+    }
+
+    /** Every disk is lost just after the stages have taken in rows that are not durable. */
+    private void restore() {
+        heal();
+        cluster.awaitCaughtUp(Readings.TOTAL.id());
+        VIEWS.forEach(_ -> check(table.cut()));
+        cluster.running().forEach(cluster::kill);
+        table.restore();
+        cuts.clear();
+        cuts.add(table.cut());
+        heal();
     }
 
     private void crash() {
