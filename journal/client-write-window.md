@@ -43,3 +43,20 @@ The protocol does no I/O, so it runs against a model partition with lost, late a
 run, for 400 seeds. It found one bug, at seed 4. A producer that gave up reported batch 44 as unknown and batch 45 as
 replicated, since the answer for 45 had arrived. `flush` looks only at the last batch, so it would have succeeded after a
 failure. Now every batch after a failed one fails too.
+
+## Stalls measured
+
+The longest time that any producer waited, with three nodes on one 32-core machine that was heavily overloaded by other work
+(load 15 to 120). One run each.
+
+| Fault | Producers | Partitions | Stall |
+|---|---|---|---|
+| `kill -9` | 504 | 114 | 0.64 s |
+| `SIGSTOP` | 502 | 114 | 1.35 s |
+| `kill -9` | 360 | 2,272 | 0.70 s |
+| `kill -9` | 10,020 | 2,272 | 1.63 s, and 2.00 s in another run |
+
+The last row misses the aim of 1 s, and the third shows that the number of partitions is not the cause. Against a fake server with
+a fixed outage of 0.6 s, 10,020 producers in one process stalled for 2.3 and 4.4 s, with a profiler attached. The profile shows the
+four write threads busy throughout, closing and opening 3,300 sockets and then catching up, with no one hot spot. So much of the
+excess is the generator's, and it has not been measured with cores to spare.
