@@ -26,3 +26,6 @@ The first version compared a producer with the heaviest on the same leader. In s
 each in 30 s, while three on another got 370 each. The flood filled the first node as a follower, and there the starved producers were the heaviest it knew. Pings
 now carry each node's heaviest users, and answers carry the heaviest of all who write to that node. Passing on one combined maximum would have let an idle node,
 where nothing fades, feed an old value back for ever.
+
+Hints first grew to half the time for which nothing had drained. On a real cluster with a budget of 4 MiB, a store outage of 6 s then stalled a
+producer for 10 s, so they now grow to a quarter.

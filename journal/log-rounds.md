@@ -16,8 +16,8 @@ differences.
 | Every event starts a turn | 1.81 | 0.85 | 1.48 | 4.1 | 1.2 ms | 10 ms |
 | All events wait for a turn each 1 ms | 1.36 | 0.58 | 0.83 | 2.8 | 3.5 ms | 8 ms |
 | Only clients' writes wait, 2 ms | 1.27 | 0.68 | 0.80 | 2.7 | 2.3 ms | 9 ms |
-| The same, 3 ms (chosen) | 1.19 | 0.69 | 0.71 | 2.6 | 3.0 ms | 10 ms |
-| The same, 4 ms | 1.11 | 0.44 | 0.59 | 2.1 | 3.8 ms | 11 ms |
+| The same, 3 ms | 1.19 | 0.69 | 0.71 | 2.6 | 3.0 ms | 10 ms |
+| The same, 4 ms (chosen) | 1.11 | 0.44 | 0.59 | 2.1 | 3.8 ms | 11 ms |
 
 The second and fourth lines ran under a profiler. Two further runs had a p99 of 77 and 140 ms while the log was growing on the shared disk. The
 cause was not established; new files have since been made on another thread. With 300 batches of 225 KB a second nothing waits: 1.0 cores, p50 2.3 ms,

@@ -29,7 +29,7 @@ final class LogSettings {
             "How many of a table's files may wait for compaction, for each node in the cluster, before writes to it are refused.");
     static final Setting<Integer> LINGER_MICROS = Setting.count(
             "log.linger_micros",
-            3_000,
+            4_000,
             "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. 0 turns that off.");
 

@@ -15,6 +15,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -30,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -244,6 +247,28 @@ class LogPartTest {
         WriteRequest quiet =
                 new WriteRequest(TABLE, 0, "quiet", 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, ROWS));
         assertThat(cluster.log("a").logs().append(quiet).join().duplicate()).isFalse();
+    }
+
+    @Test
+    void refusesNewProducersBeyondWhatASnapshotCanHold() {
+        ColumnBatch row = Batches.counting(0, 1);
+        IntFunction<CompletableFuture<WriteAck>> firstWrite = producer -> cluster.log("a")
+                .logs()
+                .append(new WriteRequest(TABLE, 0, "p" + producer, 0, 0, Level.REPLICATED, 30_000, row));
+        for (int from = 0; from < 80_000; from += 5_000) {
+            int first = from;
+            eventually(
+                    "the producers have written",
+                    () -> IntStream.range(first, first + 5_000)
+                            .mapToObj(producer -> firstWrite.apply(producer).handle((ack, _) -> ack != null))
+                            .toList()
+                            .stream()
+                            .allMatch(CompletableFuture::join));
+            cluster.seal("a", _ -> {});
+        }
+
+        assertThat(problem(firstWrite.apply(80_000)).code()).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(firstWrite.apply(7).join().duplicate()).isTrue();
     }
 
     @Test

@@ -187,7 +187,7 @@ final class Admission {
         double drain = drainPerSecond();
         double atRate = drain > 0 ? 1000 * excessFill * limits.backlogBytes() / drain : Timing.PING_MILLIS;
         double stalled = local.world().storeKnownDown() ? 1_000 : 0;
-        return (long) Math.max(Math.max(atRate, stalled), (nowMillis - flowingMillis) / 2.0);
+        return (long) Math.max(Math.max(atRate, stalled), (nowMillis - flowingMillis) / 4.0);
     }
 
     private Problem refuse(Cause cause, long expectedMillis) {
