@@ -93,6 +93,15 @@ sealed interface Condition {
             long to = hashes.length == 0 ? upper : Math.min(upper, hashes[hashes.length - 1]);
             long[] words = values.words;
             int kept = 0;
+            if (hashes.length == 0 && !values.hasNulls && from <= to) {
+                // No branch, since rows near the edge of a time range fall on either side at random.
+                for (int index = 0; index < count; index++) {
+                    int row = rows[index];
+                    rows[kept] = row;
+                    kept += 1 - (Long.compareUnsigned(to - from, words[row] - from) >>> 31);
+                }
+                return kept;
+            }
             for (int index = 0; from <= to && index < count; index++) {
                 long word = words[rows[index]];
                 // One unsigned comparison, since each of two signed ones would be a coin toss for the predictor.

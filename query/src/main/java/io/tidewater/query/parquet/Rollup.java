@@ -4,6 +4,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A GROUP BY plain enough to be computed straight from batches and pages, several times faster than DuckDB can. Its partial
@@ -55,6 +56,15 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
                         .allMatch(measure -> measure.function() == Function.COUNT
                                 || Storage.isWhole(measure.column().type())
                                 || (measure.function() == Function.SUM && measure.isFloating()));
+    }
+
+    List<Column> columnsRead() {
+        return Stream.concat(
+                        keys.stream().map(Key::column),
+                        measures.stream()
+                                .filter(measure -> !measure.countsRows())
+                                .map(Measure::column))
+                .toList();
     }
 
     List<Column> resultColumns() {

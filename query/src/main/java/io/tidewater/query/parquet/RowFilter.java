@@ -15,15 +15,41 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the rows that meet some {@link ColumnFilter}s, without DuckDB, and packs their columns into batches. One thread
+ * Picks the rows that meet some {@link ColumnFilter}s, without DuckDB, and packs their columns, or a {@link Rollup} of them, into batches. One thread
  * uses it.
  */
 public final class RowFilter {
     private static final int BATCH_BYTES = 256 << 10;
+    private static final int STEP_ROWS = 2048;
 
     /** Rows whose columns can be loaded one at a time. */
     interface Rows<E extends Exception> {
         void load(int fieldId, Values into) throws E;
+    }
+
+    /** A set of positions. */
+    public interface Positions {
+        boolean contains(int partition, long position);
+    }
+
+    /** Some rows, with the column that was loaded last at hand. */
+    static final class Columns<E extends Exception> {
+        private final Rows<E> rows;
+        private final Values values;
+        private int loadedFieldId = -1;
+
+        private Columns(Rows<E> rows, Values values) {
+            this.rows = rows;
+            this.values = values;
+        }
+
+        Values load(Column column) throws E {
+            if (loadedFieldId != column.fieldId() || !values.type.equals(column.type())) {
+                rows.load(column.fieldId(), values.reset(column.type()));
+                loadedFieldId = column.fieldId();
+            }
+            return values;
+        }
     }
 
     /** Those that name values come first, since they leave the fewest rows. */
@@ -31,11 +57,13 @@ public final class RowFilter {
 
     final PageDecoder decoder = new PageDecoder();
 
-    private final List<Column> columns;
-    private final BatchBuilder output;
     private final Consumer<ColumnBatch> batches;
     private final Values values = new Values(true);
-    private final Values more = new Values(true);
+    private final Values positions = new Values(true);
+    private final boolean usesEveryFilter;
+    private List<Column> columns;
+    private BatchBuilder output;
+    private @Nullable Groups groups;
     private int[] selected = new int[0];
     private @Nullable Column time;
     private long floor;
@@ -54,6 +82,7 @@ public final class RowFilter {
                     .ifPresent(conditions::add);
         }
         conditions.sort(Comparator.comparing(condition -> condition.hashes().length == 0));
+        usesEveryFilter = conditions.size() == filters.size();
         this.columns = columns;
         this.output = new BatchBuilder(columns);
         this.batches = batches;
@@ -85,12 +114,43 @@ public final class RowFilter {
                 .orElse(new long[0]);
     }
 
-    public void add(HotBatch rows) {
-        add(rows.rowCount(), (fieldId, into) -> into.add(fieldId, rows), null);
+    /**
+     * Gives the rollup's partial rows instead of the rows themselves. It returns false, and changes nothing, if the rollup
+     * or one of the filters has a type that is not supported.
+     */
+    public boolean rollUp(Rollup rollup) {
+        if (!usesEveryFilter || !rollup.isSupported()) {
+            return false;
+        }
+        groups = new Groups(rollup);
+        output = new BatchBuilder(rollup.resultColumns());
+        columns = rollup.columnsRead();
+        return true;
+    }
+
+    /** Tiny batches are taken several at a time. {@code check} runs now and then, and throws to stop. */
+    public void addAll(List<HotBatch> hot, Runnable check) {
+        int rows = 0;
+        long bytes = 0;
+        for (int start = 0, end = 1; end <= hot.size(); end++) {
+            rows += hot.get(end - 1).rowCount();
+            bytes += hot.get(end - 1).batch().sizeBytes();
+            if (rows >= STEP_ROWS || bytes >= BATCH_BYTES || end == hot.size()) {
+                check.run();
+                List<HotBatch> step = hot.subList(start, end);
+                add(rows, (fieldId, into) -> into.addAll(fieldId, step), null);
+                start = end;
+                rows = 0;
+                bytes = 0;
+            }
+        }
     }
 
     /** Passes on the rows that are still held. */
     public void flush() {
+        if (groups != null) {
+            groups.drainTo(output, this::sendIfFull);
+        }
         if (output.rowCount() > 0) {
             batches.accept(output.build());
         }
@@ -109,6 +169,15 @@ public final class RowFilter {
         return read.stream().map(Column::fieldId).distinct().toList();
     }
 
+    /**
+     * Keeps those of {@code rows[0..count)} that meet the filters, and returns how many they are. Every column is taken from
+     * the batch by its field ID, those of a position too.
+     */
+    public int narrow(ColumnBatch batch, int[] rows, int count) {
+        return narrow(
+                new Columns<>((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), values), rows, count);
+    }
+
     <E extends Exception> void add(int rowCount, Rows<E> rows, @Nullable Positions only) throws E {
         if (selected.length < rowCount) {
             selected = new int[rowCount];
@@ -116,44 +185,49 @@ public final class RowFilter {
         for (int row = 0; row < rowCount; row++) {
             selected[row] = row;
         }
-        int count = narrow(rows, selected, rowCount);
+        Columns<E> source = new Columns<>(rows, values);
+        int count = narrow(source, selected, rowCount);
         if (count > 0 && time != null) {
-            load(rows, time, values);
+            source.load(time);
             count = keep(count, row -> values.nulls[row] || values.words[row] >= floor);
         }
         if (count > 0 && only != null) {
-            load(rows, Column.PARTITION, values);
-            load(rows, Column.POSITION, more);
-            count = keep(count, row -> only.contains((int) values.words[row], more.words[row]));
+            source.load(Column.PARTITION);
+            new Columns<>(rows, positions).load(Column.POSITION);
+            count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
         }
-        for (int index = 0; count > 0 && index < columns.size(); index++) {
-            load(rows, columns.get(index), values).copyTo(output.column(index), selected, count);
-        }
-        if (count > 0 && output.sizeBytes() >= BATCH_BYTES) {
-            flush();
+        if (count > 0) {
+            take(source, count);
         }
     }
 
-    /**
-     * Keeps those of {@code rows[0..count)} that meet the filters, and returns how many they are. Every column is taken from
-     * the batch by its field ID, those of a position too.
-     */
-    public int narrow(ColumnBatch batch, int[] rows, int count) {
-        return narrow((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), rows, count);
+    private <E extends Exception> void take(Columns<E> source, int count) throws E {
+        if (groups == null) {
+            for (int index = 0; index < columns.size(); index++) {
+                source.load(columns.get(index)).copyTo(output.column(index), selected, count);
+            }
+            sendIfFull();
+        } else {
+            groups.add(source, selected, count);
+            if (groups.isFull()) {
+                flush();
+            }
+        }
     }
 
-    private <E extends Exception> int narrow(Rows<E> source, int[] rows, int count) throws E {
+    private void sendIfFull() {
+        if (output.sizeBytes() >= BATCH_BYTES) {
+            batches.accept(output.build());
+        }
+    }
+
+    private <E extends Exception> int narrow(Columns<E> source, int[] rows, int count) throws E {
         int left = count;
         for (int index = 0; left > 0 && index < conditions.size(); index++) {
             Condition condition = conditions.get(index);
-            left = condition.narrow(load(source, condition.column(), values), rows, left);
+            left = condition.narrow(source.load(condition.column()), rows, left);
         }
         return left;
-    }
-
-    /** A set of positions. */
-    public interface Positions {
-        boolean contains(int partition, long position);
     }
 
     private int keep(int count, IntPredicate wanted) {
@@ -164,10 +238,5 @@ public final class RowFilter {
             }
         }
         return kept;
-    }
-
-    private static <E extends Exception> Values load(Rows<E> rows, Column column, Values into) throws E {
-        rows.load(column.fieldId(), into.reset(column.type()));
-        return into;
     }
 }

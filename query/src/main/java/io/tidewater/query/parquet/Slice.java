@@ -34,10 +34,7 @@ record Slice(int rowCount, long sizeBytes, Loader loader) {
     static List<Slice> ofBatches(List<HotBatch> batches, Limit limit) {
         List<Slice> slices = new ArrayList<>();
         for (Part<HotBatch> part : split(batches, HotBatch::rowCount, Slice::sizeOf, limit)) {
-            slices.add(new Slice(
-                    part.rows(),
-                    part.bytes(),
-                    (fieldId, into) -> part.items().forEach(rows -> into.add(fieldId, rows))));
+            slices.add(new Slice(part.rows(), part.bytes(), (fieldId, into) -> into.addAll(fieldId, part.items())));
         }
         return slices;
     }

@@ -1,6 +1,7 @@
 package io.tidewater.query.parquet;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
@@ -13,11 +14,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Seals and merges files. A call needs about a fortieth of the node's memory, however many rows it is given. */
 public final class TableFiles implements ParquetFiles {
     private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Cut.NO_FLOOR);
+    private static final long RECENT_MILLIS = 600_000;
     private static final int MAX_SLICE_ROWS = 1 << 21;
 
     private final Supplier<Path> newPath;
@@ -39,9 +43,15 @@ public final class TableFiles implements ParquetFiles {
                 fields.set(batch.batch().fieldId(index));
             }
         }
+        // A backfill gets row groups of its own, which queries of recent time can then skip.
+        long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
+        List<Slice> slices = new ArrayList<>();
+        batches.stream()
+                .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
+                .values()
+                .forEach(some -> slices.addAll(Slice.ofBatches(some, limit)));
         try {
-            return write(table, fields, ONE_FILE, Slice.ofBatches(batches, limit))
-                    .getFirst();
+            return write(table, fields, ONE_FILE, slices).getFirst();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
@@ -67,6 +77,15 @@ public final class TableFiles implements ParquetFiles {
         } finally {
             files.forEach(FileSource::close);
         }
+    }
+
+    private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
+        int index = rows.batch().indexOf(timeFieldId);
+        if (index < 0 || rows.rowCount() == 0) {
+            return false;
+        }
+        ColumnVector times = rows.batch().column(index);
+        return times.type().widthBytes() == 8 && times.longAt(rows.fromRow()) > micros;
     }
 
     private static void addGroups(FileSource file, List<PageRun> groups) throws IOException {

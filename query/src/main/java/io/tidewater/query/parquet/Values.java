@@ -9,6 +9,7 @@ import io.tidewater.spi.log.HotBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One column with a 64-bit word for each row, so that sorting and filtering need one loop for all types.
@@ -29,6 +30,7 @@ final class Values {
     boolean hasNulls;
     int size;
     private final boolean mayNarrow;
+    private int lastIndex;
     private int[] ints = new int[0];
 
     /**
@@ -117,6 +119,12 @@ final class Values {
         hasNulls = true;
     }
 
+    void addAll(int fieldId, List<HotBatch> batches) {
+        for (HotBatch rows : batches) {
+            add(fieldId, rows);
+        }
+    }
+
     /** Adds the field's values in some hot rows. */
     void add(int fieldId, HotBatch rows) {
         if (fieldId == Column.PARTITION.fieldId()) {
@@ -133,7 +141,10 @@ final class Values {
     }
 
     void add(int fieldId, ColumnBatch batch, int from, int count) {
-        int index = batch.indexOf(fieldId);
+        // Neighbouring batches nearly always have the same columns.
+        boolean same = lastIndex >= 0 && lastIndex < batch.columnCount() && batch.fieldId(lastIndex) == fieldId;
+        int index = same ? lastIndex : batch.indexOf(fieldId);
+        lastIndex = index;
         if (index < 0) {
             addNulls(count);
         } else {

@@ -6,6 +6,7 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Parameters;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.Rollup;
 import io.tidewater.query.parquet.RowFilter;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
@@ -32,7 +33,12 @@ record Job(
         Input.@Nullable Floor floor,
         @Nullable Sql sql) {
     /** A fragment as it travels. */
-    record Sql(String text, String inputName, ColumnBatch parameters, Map<String, Input.Batches> broadcast) {
+    record Sql(
+            String text,
+            String inputName,
+            ColumnBatch parameters,
+            Map<String, Input.Batches> broadcast,
+            @Nullable Rollup rollup) {
         static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -40,7 +46,8 @@ record Job(
                     fragment.statement().sql(),
                     fragment.inputName(),
                     Parameters.toRow(fragment.statement().parameters()),
-                    broadcast);
+                    broadcast,
+                    fragment.rollup());
         }
 
         Statement over(Input rows) {
@@ -74,6 +81,16 @@ record Job(
     /** Whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself. */
     boolean picksRows() {
         return key != null || sql == null;
+    }
+
+    /** A filter that gives the fragment's result by itself, or null if none can. */
+    @Nullable
+    RowFilter rollup(Consumer<ColumnBatch> batches) {
+        if (sql == null || sql.rollup() == null) {
+            return null;
+        }
+        RowFilter filter = filter(batches);
+        return filter.rollUp(sql.rollup()) ? filter : null;
     }
 
     RowFilter filter(Consumer<ColumnBatch> batches) {

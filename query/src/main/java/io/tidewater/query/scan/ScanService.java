@@ -16,6 +16,11 @@ import java.util.concurrent.TimeUnit;
 
 /** One node's part in scans: it coordinates its own, and works for any node's. Every node with rows needs exactly one. */
 public final class ScanService implements Scans, AutoCloseable {
+    /** A rollup on one thread keeps up with DuckDB on about this many. */
+    private static final int ROLLUP_WORTH_CORES = 4;
+
+    private static final long MAX_ROLLUP_ROWS = 50_000_000;
+
     private final Engine engine;
     private final Scan.Tools tools;
     private final Worker worker;
@@ -28,7 +33,8 @@ public final class ScanService implements Scans, AutoCloseable {
         this.tools = new Scan.Tools(node, cluster, catalog, cache, ConcurrentHashMap.newKeySet());
         HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
-        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files));
+        long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
+        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files, maxRollupRows));
         timer.scheduleWithFixedDelay(hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         cluster.subscribe(this::abandonSilentNodes);
     }

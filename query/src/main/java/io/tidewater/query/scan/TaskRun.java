@@ -29,14 +29,19 @@ final class TaskRun {
     /** Rows picked in Java go to the fragment in sets of this size. */
     private static final long MAX_PICKED_BYTES = 8 << 20;
 
-    /** What a node's tasks work with. */
-    record Tools(Engine engine, HotTier hotTier, HotKeys hotKeys, OpenFiles.Shared files) {}
+    /**
+     * What a node's tasks work with.
+     *
+     * @param maxRollupRows a rollup runs on one thread, so beyond this DuckDB is quicker with its many
+     */
+    record Tools(Engine engine, HotTier hotTier, HotKeys hotKeys, OpenFiles.Shared files, long maxRollupRows) {}
 
     private final Tools tools;
     private final Task task;
     private final Job job;
     private final Exchange exchange;
     private final RowFilter filter;
+    private final boolean picksRows;
     private List<ColumnBatch> picked = new ArrayList<>();
     private long pickedBytes;
     private int fragments;
@@ -46,7 +51,9 @@ final class TaskRun {
         this.task = task;
         this.job = task.job();
         this.exchange = exchange;
-        this.filter = job.filter(job.sql() == null ? exchange::add : this::pick);
+        RowFilter rollup = job.rollup(exchange::add);
+        this.picksRows = job.picksRows() || rollup != null;
+        this.filter = rollup != null ? rollup : job.filter(job.sql() == null ? exchange::add : this::pick);
     }
 
     void run() {
@@ -76,11 +83,8 @@ final class TaskRun {
     }
 
     private void readHot(List<HotBatch> batches) {
-        if (job.picksRows()) {
-            for (HotBatch batch : batches) {
-                exchange.check();
-                filter.add(batch);
-            }
+        if (picksRows) {
+            filter.addAll(batches, exchange::check);
             finishPicking();
         } else if (!batches.isEmpty()) {
             runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
@@ -91,9 +95,7 @@ final class TaskRun {
         long startNanos = System.nanoTime();
         fragments = 0;
         try (OpenFiles files = new OpenFiles(tools.files(), task.files(), exchange.deadline())) {
-            long rows = !job.picksRows() && scanInEngine(files)
-                    ? task.files().stream().mapToLong(StoredFile::rowCount).sum()
-                    : pickFrom(files);
+            long rows = picksRows || !scanInEngine(files) ? pickFrom(files) : rowsInFiles();
             long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
             return new Tier(fragments, task.files().size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
         } catch (IOException e) {
@@ -106,7 +108,7 @@ final class TaskRun {
      * and fail on a later row that does not fit.
      */
     private boolean scanInEngine(OpenFiles files) {
-        List<Integer> fields = filter.fieldsRead(task.fileFilter() != null);
+        List<Integer> fields = job.filter(_ -> {}).fieldsRead(task.fileFilter() != null);
         List<Optional<Path>> paths = files.prepare((file, footer) ->
                 footer.fitsIn(job.columns()) ? Optional.of(file.fetch(footer.piecesFor(fields))) : Optional.empty());
         if (paths.contains(Optional.<Path>empty())) {
@@ -121,13 +123,20 @@ final class TaskRun {
     /** Returns how many rows were in the pages that it read. */
     private long pickFrom(OpenFiles files) throws IOException {
         RowFilter.Positions only = task.fileFilter() == null ? null : new RangeLookup(task.fileFilter())::contains;
-        long rows = 0;
-        for (FileRead read : files.prepare((file, footer) -> new FileRead(file, footer, filter, only))) {
+        List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
+        long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
+        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files)) {
+            return rowsInFiles();
+        }
+        for (FileRead read : reads) {
             read.run(exchange::check);
-            rows += read.rowCount();
         }
         finishPicking();
         return rows;
+    }
+
+    private long rowsInFiles() {
+        return task.files().stream().mapToLong(StoredFile::rowCount).sum();
     }
 
     private void pick(ColumnBatch batch) {

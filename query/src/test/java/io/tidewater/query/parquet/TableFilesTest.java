@@ -18,6 +18,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.query.engine.DuckEngine;
@@ -25,6 +27,7 @@ import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
 import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
@@ -34,6 +37,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -144,6 +149,74 @@ class TableFilesTest {
                 oneSlice.seal(SampleRows.table(6, 4, keyFieldId, OLD), SampleRows.pinned(rows, PositionRanges.EMPTY)));
         String keys = "SELECT %s FROM f WHERE %s IS NOT NULL".formatted(key, key);
         assertThat(query(keys, file)).hasSizeGreaterThan(1_000).isEqualTo(query(keys + " ORDER BY 1", file));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 70", "3, 900", "4, 999999", "5, 20", "6, 5000"})
+    void rollupsOfHotRowsAndFilesMatchDuckDb(int seed, int distinct) throws IOException {
+        List<HotBatch> hot = new ArrayList<>();
+        for (int partition = 0; partition < 8; partition++) {
+            Random random = SampleRows.random(10 * seed + partition);
+            hot.addAll(SampleRows.batches(random, partition < 3 ? OLD : NEW, partition, 2_000, distinct));
+        }
+        Rollup rollup = new Rollup(
+                List.of(
+                                new Rollup.Key(column(4), 3_600_000_000L),
+                                new Rollup.Key(column(7), 1),
+                                new Rollup.Key(column(10), 1))
+                        .subList(0, seed % 4),
+                List.of(
+                        new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION),
+                        new Rollup.Measure(Rollup.Function.COUNT, column(5)),
+                        new Rollup.Measure(Rollup.Function.SUM, column(3)),
+                        new Rollup.Measure(Rollup.Function.SUM, column(10)),
+                        new Rollup.Measure(Rollup.Function.MIN, column(18)),
+                        new Rollup.Measure(Rollup.Function.MAX, column(15))));
+        String keys = String.join(
+                "", List.of("date_trunc('hour', c4), ", "c7, ", "c10, ").subList(0, seed % 4));
+        List<List<Object>> expected =
+                query("""
+                SELECT %s count(*), count(c5), sum(c3)::DECIMAL(38,0), sum(c10), min(c18), max(c15)
+                FROM h WHERE c8 >= -5 GROUP BY ALL""".formatted(keys), Map.of("h", new Input.TableRows(ALL, hot, List.of(), null)));
+
+        List<ColumnBatch> partials = new ArrayList<>();
+        RowFilter filter = new RowFilter(ALL, List.of(new ColumnFilter(8, -5L, null, List.of())), ALL, partials::add);
+        assertThat(filter.rollUp(rollup)).isTrue();
+        int half = hot.size() / 2;
+        filter.addAll(hot.subList(0, half), () -> {});
+        try (FileSource file = new FileSource(seal(SampleRows.table(8, 4, 3, OLD, NEW), hot.subList(half, hot.size()))
+                .path())) {
+            new FileRead(file, Footer.read(file), filter, null).run(() -> {});
+        }
+        filter.flush();
+        assertThat(Results.rowsOf(partials)).isNotEmpty().hasSameSizeAs(expected);
+        assertThat(new HashSet<>(Results.rowsOf(partials))).isEqualTo(new HashSet<>(expected));
+    }
+
+    @Test
+    void aRollupThatFillsUpStillCountsEveryRow() {
+        List<Column> columns = SampleRows.schema(1, BIGINT, REAL).columns();
+        BatchBuilder builder = new BatchBuilder(columns);
+        List<HotBatch> hot = new ArrayList<>();
+        for (long row = 0; row < 600_000; row++) {
+            if (builder.addRow(row % 200_000, 0.5f).rowCount() == 1_000) {
+                hot.add(new HotBatch(0, row, builder.build(), 0, 1_000));
+            }
+        }
+        List<ColumnBatch> partials = new ArrayList<>();
+        RowFilter filter = new RowFilter(columns, List.of(), columns, partials::add);
+        filter.rollUp(new Rollup(
+                List.of(new Rollup.Key(columns.get(0), 1)),
+                List.of(new Rollup.Measure(Rollup.Function.SUM, columns.get(1)))));
+        filter.addAll(hot, () -> {});
+        filter.flush();
+        Map<Object, Double> sums = new HashMap<>();
+        Results.rowsOf(partials).forEach(row -> sums.merge(row.get(0), (Double) row.get(1), Double::sum));
+        assertThat(sums.values()).hasSize(200_000).containsOnly(1.5);
+    }
+
+    private static Column column(int fieldId) {
+        return NEW.find(fieldId).orElseThrow();
     }
 
     @Test

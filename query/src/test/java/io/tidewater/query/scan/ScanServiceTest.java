@@ -20,6 +20,7 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.Rollup;
 import io.tidewater.query.parquet.SampleRows;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -29,6 +30,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.testing.LoopbackNode;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -166,6 +168,32 @@ class ScanServiceTest {
                         .count());
         assertThat(result.statistics().cold().fetchedBytes())
                 .isLessThan(result.statistics().cold().bytes() / 2);
+    }
+
+    @Test
+    void aRollupGivesItsFragmentsResultWithoutDuckDb() {
+        write(60, 3_000);
+        table.seal("n2");
+        write(500, 30);
+        Rollup rollup = new Rollup(
+                List.of(new Rollup.Key(TIME, 3_600_000_000L)),
+                List.of(new Rollup.Measure(Rollup.Function.SUM, AMOUNT)));
+        Statement sums =
+                Statement.of("SELECT date_trunc('hour', c4), sum(c5)::DECIMAL(38,0) FROM r WHERE c3 >= 100 GROUP BY 1");
+        List<Map<Object, BigDecimal>> totals = new ArrayList<>();
+        for (ScanRequest.Fragment fragment :
+                List.of(new ScanRequest.Fragment("r", sums, rollup), new ScanRequest.Fragment("r", sums))) {
+            assertThat(nodes).allMatch(node -> node.metric("engine_statements_total") == 0);
+            List<ColumnFilter> filters = List.of(new ColumnFilter(KEY.fieldId(), 100L, null, List.of()));
+            Map<Object, BigDecimal> total = new HashMap<>();
+            Results.rowsOf(scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), filters, fragment))
+                            .drain())
+                    .stream()
+                    .filter(row -> row.get(1) != null)
+                    .forEach(row -> total.merge(row.get(0), (BigDecimal) row.get(1), BigDecimal::add));
+            totals.add(total);
+        }
+        assertThat(totals.getFirst()).hasSize(73).isEqualTo(totals.getLast());
     }
 
     @Test

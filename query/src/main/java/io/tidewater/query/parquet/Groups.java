@@ -1,0 +1,252 @@
+package io.tidewater.query.parquet;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBuilder;
+import java.util.Arrays;
+import java.util.List;
+
+/** The running state of a {@link Rollup}, worked out a column at a time. One thread uses it. */
+final class Groups {
+    /** Beyond this the tables leave the cache, and partial rows may as well be merged by whoever gets them. */
+    private static final int MAX_GROUPS = 1 << 17;
+    /** Each half of a sum has 31 spare bits. */
+    private static final long MAX_ROWS = 1 << 30;
+
+    private final Rollup rollup;
+    private final List<Level> levels;
+    private final List<State> states;
+    /** For each selected row, its group. */
+    private int[] groupOf = new int[0];
+
+    private long rowCount;
+
+    Groups(Rollup rollup) {
+        this.rollup = rollup;
+        levels = rollup.keys().stream().map(_ -> new Level()).toList();
+        states = rollup.measures().stream().map(State::new).toList();
+    }
+
+    <E extends Exception> void add(RowFilter.Columns<E> columns, int[] rows, int count) throws E {
+        groupOf = groupOf.length < count ? new int[rows.length] : groupOf;
+        Arrays.fill(groupOf, 0, count, 0);
+        for (int key = 0; key < levels.size(); key++) {
+            Rollup.Key by = rollup.keys().get(key);
+            levels.get(key).refine(columns.load(by.column()), by.step(), rows, groupOf, count);
+        }
+        rowCount += count;
+        for (State state : states) {
+            state.reserve(size());
+            if (state.measure.countsRows()) {
+                state.countAll(groupOf, count);
+            } else {
+                state.add(columns.load(state.measure.column()), rows, groupOf, count);
+            }
+        }
+    }
+
+    boolean isFull() {
+        return size() >= MAX_GROUPS || rowCount >= MAX_ROWS;
+    }
+
+    /** Adds a row for each group, running {@code afterRow} each time, and starts afresh. */
+    void drainTo(BatchBuilder out, Runnable afterRow) {
+        for (int group = 0; group < size(); group++) {
+            for (int key = levels.size() - 1, entry = group; key >= 0; key--) {
+                entry = levels.get(key).write(entry, rollup.keys().get(key).step(), out.column(key));
+            }
+            for (int index = 0; index < states.size(); index++) {
+                states.get(index).take(group, out.column(levels.size() + index));
+            }
+            afterRow.run();
+        }
+        levels.forEach(Level::clear);
+        rowCount = 0;
+    }
+
+    private int size() {
+        return levels.isEmpty() ? Long.signum(rowCount) : levels.getLast().size;
+    }
+
+    private static void writeWord(long word, ColumnBuilder out) {
+        if (out.column().type().widthBytes() == 4) {
+            out.addInt(Math.toIntExact(word));
+        } else {
+            out.addLong(word);
+        }
+    }
+
+    /** Numbers the pairs of a group by the earlier keys and a value of one more key. */
+    private static final class Level {
+        /** An entry's number plus one, or 0. At most a quarter are taken. */
+        private int[] slots = new int[1024];
+
+        private long[] words = new long[256];
+        /** The earlier group, doubled, plus one if the value is null. */
+        private int[] parents = new int[256];
+
+        private int size;
+
+        void refine(Values column, long step, int[] rows, int[] groupOf, int count) {
+            long[] values = column.words;
+            boolean[] nulls = column.nulls;
+            boolean hasNulls = column.hasNulls;
+            for (int index = 0; index < count; index++) {
+                int row = rows[index];
+                long word = step == 1 ? values[row] : Math.floorDiv(values[row], step);
+                groupOf[index] = entryOf(2 * groupOf[index] + (hasNulls && nulls[row] ? 1 : 0), word);
+            }
+        }
+
+        private int entryOf(int parent, long word) {
+            for (int slot = slotOf(parent, word); ; slot = (slot + 1) & (slots.length - 1)) {
+                int entry = slots[slot] - 1;
+                if (entry < 0) {
+                    return insert(slot, parent, word);
+                }
+                if (words[entry] == word && parents[entry] == parent) {
+                    return entry;
+                }
+            }
+        }
+
+        private int insert(int slot, int parent, long word) {
+            words[size] = word;
+            parents[size] = parent;
+            slots[slot] = ++size;
+            if (size == words.length) {
+                words = Arrays.copyOf(words, 2 * size);
+                parents = Arrays.copyOf(parents, 2 * size);
+                slots = new int[2 * slots.length];
+                for (int entry = 0; entry < size; entry++) {
+                    int free = slotOf(parents[entry], words[entry]);
+                    while (slots[free] != 0) {
+                        free = (free + 1) & (slots.length - 1);
+                    }
+                    slots[free] = entry + 1;
+                }
+            }
+            return size - 1;
+        }
+
+        private int slotOf(int parent, long word) {
+            long hash = (word + parent * 0xC2B2AE3D27D4EB4FL) * Values.GOLDEN_RATIO;
+            return (int) (hash >>> (Long.numberOfLeadingZeros(slots.length) + 1));
+        }
+
+        /** Returns the entry of the level before. */
+        int write(int entry, long step, ColumnBuilder out) {
+            if ((parents[entry] & 1) == 1) {
+                out.addNull();
+            } else {
+                writeWord(words[entry] * step, out);
+            }
+            return parents[entry] >>> 1;
+        }
+
+        void clear() {
+            if (size > 0) {
+                Arrays.fill(slots, 0);
+                size = 0;
+            }
+        }
+    }
+
+    /** One measure of every group. A sum of whole numbers is kept as the sums of their upper and lower 32 bits. */
+    private static final class State {
+        private final Rollup.Measure measure;
+        private long[] counts = new long[0];
+        private long[] lows = new long[0];
+        private long[] highs = new long[0];
+        private double[] reals = new double[0];
+
+        State(Rollup.Measure measure) {
+            this.measure = measure;
+        }
+
+        void reserve(int groups) {
+            if (counts.length < groups) {
+                counts = Arrays.copyOf(counts, 2 * groups);
+                lows = Arrays.copyOf(lows, counts.length);
+                highs = Arrays.copyOf(highs, counts.length);
+                reals = Arrays.copyOf(reals, counts.length);
+            }
+        }
+
+        void countAll(int[] groupOf, int count) {
+            for (int index = 0; index < count; index++) {
+                counts[groupOf[index]]++;
+            }
+        }
+
+        void add(Values column, int[] rows, int[] groupOf, int count) {
+            switch (measure.function()) {
+                case COUNT -> countPresent(column, rows, groupOf, count);
+                case SUM -> {
+                    // A null's word is 0, which changes no sum.
+                    countPresent(column, rows, groupOf, count);
+                    if (measure.isFloating()) {
+                        addReals(column, rows, groupOf, count);
+                    } else {
+                        addWholes(column.words, rows, groupOf, count);
+                    }
+                }
+                case MIN, MAX -> addExtremes(column, rows, groupOf, count);
+            }
+        }
+
+        private void countPresent(Values column, int[] rows, int[] groupOf, int count) {
+            boolean[] nulls = column.nulls;
+            for (int index = 0; index < count; index++) {
+                counts[groupOf[index]] += nulls[rows[index]] ? 0 : 1;
+            }
+        }
+
+        private void addWholes(long[] words, int[] rows, int[] groupOf, int count) {
+            for (int index = 0; index < count; index++) {
+                long word = words[rows[index]];
+                lows[groupOf[index]] += word & 0xFFFF_FFFFL;
+                highs[groupOf[index]] += word >> 32;
+            }
+        }
+
+        private void addReals(Values column, int[] rows, int[] groupOf, int count) {
+            boolean single = column.type.widthBytes() == 4;
+            for (int index = 0; index < count; index++) {
+                long word = column.words[rows[index]];
+                reals[groupOf[index]] += single ? Float.intBitsToFloat((int) word) : Double.longBitsToDouble(word);
+            }
+        }
+
+        private void addExtremes(Values column, int[] rows, int[] groupOf, int count) {
+            boolean least = measure.function() == Rollup.Function.MIN;
+            for (int index = 0; index < count; index++) {
+                int group = groupOf[index];
+                long word = column.words[rows[index]];
+                if (!column.nulls[rows[index]]
+                        && (counts[group]++ == 0 || (least ? word < lows[group] : word > lows[group]))) {
+                    lows[group] = word;
+                }
+            }
+        }
+
+        /** Writes the group's value, and clears it. */
+        void take(int group, ColumnBuilder out) {
+            if (measure.function() == Rollup.Function.COUNT) {
+                out.addLong(counts[group]);
+            } else if (counts[group] == 0) {
+                out.addNull();
+            } else if (measure.function() != Rollup.Function.SUM) {
+                writeWord(lows[group], out);
+            } else if (measure.isFloating()) {
+                out.addDouble(reals[group]);
+            } else {
+                long upper = highs[group] + (lows[group] >>> 32);
+                out.addInt128(upper >> 32, upper << 32 | (lows[group] & 0xFFFF_FFFFL));
+            }
+            counts[group] = 0;
+            lows[group] = 0;
+            highs[group] = 0;
+            reals[group] = 0;
+        }
+    }
+}
