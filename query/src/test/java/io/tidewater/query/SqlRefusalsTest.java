@@ -17,6 +17,7 @@ import io.tidewater.query.engine.Results;
 import io.tidewater.query.sql.plan.Confinement;
 import io.tidewater.query.sql.run.Coordinator;
 import io.tidewater.query.sql.run.Readers;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.QueryResult;
@@ -24,6 +25,8 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.testing.LoopbackNode;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,7 +60,16 @@ class SqlRefusalsTest {
         table.setMember("n1", Member.State.UP);
         table.write(0, Readings.randomBatch(new Random(1), 100));
         Readers readers = new Readers(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
-        sql = new Coordinator(node.context(), engine, table.cluster(), readers, null, List.of());
+        sql = new Coordinator(node.context(), engine, withoutQuorum(table.cluster()), readers, null, List.of());
+    }
+
+    /** Every test here runs while the controller cannot be reached. */
+    private static Cluster withoutQuorum(Cluster cluster) {
+        InvocationHandler handler = (_, method, _) -> method.getName().equals("state")
+                ? cluster.state()
+                : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No quorum"));
+        return (Cluster)
+                Proxy.newProxyInstance(Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
     }
 
     private record LatestCuts(TableModel table) implements Cuts {

@@ -47,6 +47,7 @@ SELECT count(*) FROM facts WHERE false
 -- Numbers at their limits.
 SELECT sum(big), avg(big), sum(w), avg(w), sum(ok), bit_xor(big), sum(CAST(big AS HUGEINT) * 3) FROM facts
 SELECT g, round(var_samp(1e9 + id), 2), round(stddev_pop(1e8 + x), 5), var_pop(0.1 + 0 * id) = 0 FROM facts GROUP BY g
+SELECT g, abs(stddev_pop(4294967296 + id % 150) / stddev_pop(id % 150) - 1) < 1e-7 AS stable FROM facts GROUP BY g
 SELECT sum(x / 0), max(x / 0), min(x / 0), count(DISTINCT x / 0), avg(1 / x) FROM facts
 SELECT count(*) FROM facts WHERE big = 9223372036854775807::DOUBLE
 SELECT count(*) FROM facts WHERE big > 99999999999999999999 OR n < 99999999999
@@ -104,3 +105,15 @@ SELECT * FROM hourly WHERE hour >= '2026-03-27 11:30:00' AND g IN (1, 2)
 SELECT now() = (SELECT max(now()) FROM facts) AS once, count(*) FROM facts WHERE ts < now() + INTERVAL 900 YEAR
 SELECT replace(replace(replace(s, 'a', 'aaaaa'), 'a', 'bbbbb'), 'b', 'ccccc') AS long, printf('%5d', g) AS padded, lpad(s, 4, '.') AS p, levenshtein(s, 'oil') AS far, s || s AS twice FROM dims
 SELECT len(range(g)) AS a, len(generate_series(10, g, -2)) AS b, len(range(ts, ts + INTERVAL 1 DAY, INTERVAL 1 HOUR)) AS c, len(list_resize([g], 3)) AS d, reservoir_quantile(1, 0.5, 10) AS e FROM facts GROUP BY g, ts
+SELECT list_aggregate([g, id], 'sum') AS total FROM dims
+
+-- Conditions that must stay outside a subquery.
+SELECT * FROM (SELECT id, k FROM facts ORDER BY id LIMIT 50) WHERE k = 3
+SELECT * FROM (SELECT id, k, count(*) OVER () AS everyone FROM facts) WHERE k = 3
+SELECT * FROM (SELECT DISTINCT ON (g) g, k FROM facts ORDER BY g, id) WHERE k > 10
+SELECT * FROM (SELECT g, count(*) AS n FROM facts GROUP BY ROLLUP (g)) WHERE g IS NULL
+SELECT * FROM (SELECT g, count(*) AS n FROM facts GROUP BY g) WHERE n > 100 AND g < 6
+SELECT * FROM (SELECT k AS g, g AS k FROM facts) WHERE k = 3 AND g = 4
+SELECT * FROM (SELECT * REPLACE (g AS k) FROM facts) WHERE k = 3 AND id < 40
+SELECT * FROM (SELECT f.id, d.g FROM facts f LEFT JOIN dims d USING (g)) WHERE g IS NULL
+WITH few AS (SELECT * FROM facts) SELECT id, (SELECT count(*) FROM few) AS everyone FROM few WHERE k = 3

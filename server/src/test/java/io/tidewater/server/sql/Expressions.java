@@ -107,7 +107,8 @@ final class Expressions {
     /** It may differ in its last digits. Some of these cannot be split, and two are macros that hide an aggregate. */
     String inexactAggregate() {
         Value value = value();
-        if (!isNumber(value)) {
+        // Positions lie close together far from zero, where DuckDB's own variance keeps only seven digits.
+        if (!isNumber(value) || value.sql().contains("_position")) {
             return "avg(length(CAST(%s AS TEXT)))".formatted(value.sql());
         }
         List<String> forms = List.of(

@@ -63,7 +63,7 @@ public final class Arguments {
         Object value = value(parameter);
         return switch (value) {
             case null -> Literal.NULL;
-            case Boolean flag -> new Literal(Literal.Kind.BOOLEAN, flag.toString());
+            case Boolean flag -> Literal.of(flag);
             case Integer _, Long _, Short _, Byte _, BigInteger _ ->
                 new Literal(Literal.Kind.INTEGER, value.toString());
             case BigDecimal number

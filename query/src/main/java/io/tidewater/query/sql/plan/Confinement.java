@@ -14,6 +14,7 @@ import io.tidewater.query.sql.tree.SqlPrinter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** Lets a query call listed functions alone, bounds those that can blow up, and gives it one reading of the clock. */
 public final class Confinement {
@@ -37,6 +38,10 @@ public final class Confinement {
             "current_date", TODAY,
             "current_localtimestamp", LOCAL_TIMESTAMP,
             "current_localtime", LOCAL_TIME);
+
+    /** These run the aggregate that their second argument names, so that must be a listed one, spelled out. */
+    private static final Set<String> AGGREGATING_BY_NAME =
+            Set.of("list_aggregate", "list_aggr", "array_aggregate", "array_aggr");
 
     private Confinement() {}
 
@@ -103,6 +108,10 @@ public final class Confinement {
         }
         if (call.name().equals("age") && arity == 1) {
             return Call.of("age", Cast.of(TODAY, "TIMESTAMP"), call.argument(0));
+        }
+        if (AGGREGATING_BY_NAME.contains(call.name()) && arity >= 2 && call.argument(1) instanceof Expr.Literal name) {
+            checkFunction(Call.of(name.text().toLowerCase(Locale.ROOT)));
+            return call;
         }
         checkFunction(call);
         return SizeGuards.guard(call);

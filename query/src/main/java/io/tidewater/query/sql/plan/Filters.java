@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the conditions of one block that concern a single table out of WHERE and ON, to that table. */
 final class Filters {
-    private static final Expr TRUE = new Expr.Literal(Expr.Literal.Kind.BOOLEAN, "true");
 
     private final Map<String, Source> sources;
     private final Map<String, List<Expr>> moved = new HashMap<>();
@@ -71,7 +70,7 @@ final class Filters {
             case FULL -> List.of();
         };
         Expr rest = move(join.on(), new Scope(List.of(join.left(), join.right()), sources), targets);
-        return join.withOn(rest == null ? TRUE : rest);
+        return join.withOn(rest == null ? Expr.Literal.of(true) : rest);
     }
 
     private @Nullable Expr move(@Nullable Expr condition, Scope scope, List<Relation> targets) {

@@ -162,7 +162,11 @@ final class Inserts {
         for (int index = 0; index < columns.size(); index++) {
             pairs.add(
                     new Expr.Cast(values.apply(index), columns.get(index).type().toString(), true));
-            pairs.add(Operator.IS_NULL.of(values.apply(index)));
+            // DuckDB is slow over a long VALUES, so it is spared what is known already.
+            pairs.add(
+                    values.apply(index) instanceof Expr.Literal literal
+                            ? Expr.Literal.of(literal.equals(Expr.Literal.NULL))
+                            : Operator.IS_NULL.of(values.apply(index)));
         }
         return pairs;
     }

@@ -83,6 +83,7 @@ public final class PlainValues {
             }
             return add(column, new BigDecimal(text));
         }
+        tokens.accept(": : " + column.column().type());
         return token.kind() == Tokens.Kind.STRING && !negative && add(column, token.text());
     }
 

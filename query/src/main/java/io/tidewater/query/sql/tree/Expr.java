@@ -74,6 +74,10 @@ public sealed interface Expr {
             return new Literal(Kind.INTEGER, Long.toString(value));
         }
 
+        public static Literal of(boolean value) {
+            return new Literal(Kind.BOOLEAN, Boolean.toString(value));
+        }
+
         public static Literal of(String value) {
             return new Literal(Kind.STRING, value);
         }
