@@ -17,13 +17,14 @@ Only the last was built.
   revocation costs no code. The price is that the old leader probes all its partitions on that peer again, one round trip and 40 bytes each,
   and in-flight writes to that follower wait for it. Leases already granted stay good meanwhile.
 
-Idle traffic is the same for 3 and for 150 partitions (`BudgetTest`).
+Idle traffic is the same for 3 and for 150 partitions (`BudgetTest`). In `LogBenchmark`, three idle nodes used 0.10 cores in all with 2,000
+partitions, and 0.10 with 20,000.
 
 ## The lease is the failover time
 
 After `kill -9` the sockets close at once, the controller issues epochs, and the fence, fetch and start record all run while the lease runs out.
 With three logs in one process on a busy shared machine, 666 partitions were served again 559 to 634 ms after the crash in seven runs, and 16
-partitions after 569 ms. So the lease of 600 ms is the whole cost. A shorter one would lapse in ordinary garbage collections. A lapse is not a
+partitions after 569 ms, and 6,666 idle ones after 671 ms. So the lease of 600 ms is the whole cost. A shorter one would lapse in ordinary garbage collections. A lapse is not a
 failover, which takes 1 s of silence: it only withholds watermarks and turns `accepted` into `replicated` until the next ping is answered.
 
 ## Planned moves

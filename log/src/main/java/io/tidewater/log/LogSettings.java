@@ -41,6 +41,8 @@ final class LogSettings {
     /** At 20 to 30 bytes for each record, the index then takes at most about a tenth of the node's memory. */
     private static final int MEMORY_BYTES_PER_RECORD = 256;
 
+    private static final int MEMORY_BYTES_PER_PRODUCER = 8 << 10;
+
     /** A bigger message would keep the follower from starting on it, and be a humongous object there. */
     private static final int MESSAGE_BYTES = 256 << 10;
 
@@ -56,6 +58,7 @@ final class LogSettings {
         return new Limits(
                 budget,
                 context.memoryBytes() / MEMORY_BYTES_PER_RECORD,
+                context.memoryBytes() / MEMORY_BYTES_PER_PRODUCER,
                 Math.max(settings.get(UNREPLICATED_BYTES), MIN_BUDGET_BYTES),
                 Math.min(settings.get(WINDOW_BYTES), budget),
                 context.memoryBytes() / 6,

@@ -5,6 +5,7 @@ package io.tidewater.log.protocol;
  *
  * @param backlogBytes for records that are not durable yet, as leader or follower
  * @param backlogRecords for the same, since each takes 20 to 30 bytes of heap
+ * @param producers that the node's replicas remember in all, at up to 1 KB of heap each
  * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
  * @param windowBytes of durable records that are kept for queries and for followers that lag
  * @param residentBytes of the log's files that stay mapped in
@@ -15,6 +16,7 @@ package io.tidewater.log.protocol;
 public record Limits(
         long backlogBytes,
         long backlogRecords,
+        long producers,
         long unreplicatedBytes,
         long windowBytes,
         long residentBytes,

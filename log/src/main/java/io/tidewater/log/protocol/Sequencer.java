@@ -229,17 +229,22 @@ final class Sequencer {
         return generation >= 0 && generation <= Math.max(producer.generation(), MAX_CLAIMED_GENERATION);
     }
 
-    private static boolean isOneTooMany(Leadership leadership, Producer producer) {
+    private boolean isOneTooMany(Leadership leadership, Producer producer) {
         return producer.nextSequence() == 0
                 && producer.generation() == 0
-                && leadership.partition.replica.producerCount() >= MAX_PRODUCERS;
+                && (leadership.partition.replica.producerCount() >= MAX_PRODUCERS
+                        || local.backlog().producers() >= local.limits().producers());
     }
 
-    private static Problem tooManyProducers(String name) {
-        return Problem.of(
-                        ErrorCode.TOO_LARGE,
-                        "Producer '%s' is new to a partition that already has %,d. Use producer IDs again, or write without one"
-                                .formatted(name, MAX_PRODUCERS))
+    private Problem tooManyProducers(String name) {
+        String message =
+                "Producer '%s' is new, but a partition remembers at most %,d, and node %s at most %,d by its memory. "
+                        .formatted(
+                                name,
+                                MAX_PRODUCERS,
+                                local.nodeId(),
+                                local.limits().producers());
+        return Problem.of(ErrorCode.TOO_LARGE, message + "Use producer IDs again, or write without one")
                 .withOutcome(Outcome.NOT_WRITTEN);
     }
 

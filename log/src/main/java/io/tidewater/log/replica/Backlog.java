@@ -9,6 +9,7 @@ public final class Backlog {
     long snapshotBytes;
 
     long records;
+    long producers;
     long addedBytes;
     long drainedBytes;
 
@@ -18,6 +19,11 @@ public final class Backlog {
 
     public long records() {
         return records;
+    }
+
+    /** The producers that the replicas remember. */
+    public long producers() {
+        return producers;
     }
 
     /** All that has entered the backlog in this run. */

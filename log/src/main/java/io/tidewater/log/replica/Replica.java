@@ -41,6 +41,7 @@ public final class Replica {
     private long heardCommitted;
     private long backlogBytes;
     private long backlogRecords;
+    private int countedProducers;
     private long uncommittedBytes;
 
     /** A restart starts from the snapshot in this segment, and needs the records after {@link #snapshotDurable}. */
@@ -394,6 +395,8 @@ public final class Replica {
     }
 
     private void publish() {
+        backlog.producers += producerCount() - countedProducers;
+        countedProducers = producerCount();
         committedPosition = index.position(committed);
         sealableBytes = backlogBytes - uncommittedBytes;
     }

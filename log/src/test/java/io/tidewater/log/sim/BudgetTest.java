@@ -9,6 +9,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Admission, disk use and idle cost, in simulated time. */
@@ -92,6 +93,21 @@ class BudgetTest {
         scene.lake.unmergedFiles = 200;
         scene.scheduler.runFor(300);
         assertThat(scene.write(0, 1, Level.REPLICATED).problem()).isNull();
+    }
+
+    @Test
+    void producersHaveABudgetAcrossPartitions() {
+        Scene scene = new Scene(4);
+        List<Boolean> refused = IntStream.range(0, 11)
+                .mapToObj(number -> scene.write(
+                                scene.world.promises.newWrite(number % 2 * 3, "p" + number, 0, 1), Level.REPLICATED)
+                        .is(ErrorCode.TOO_LARGE))
+                .toList();
+
+        assertThat(refused.indexOf(true)).isEqualTo(10);
+        assertThat(scene.write(scene.world.promises.newWrite(0, "p0", 1, 1), Level.REPLICATED)
+                        .problem())
+                .isNull();
     }
 
     @Test
