@@ -72,6 +72,12 @@ final class LoadCommand extends Subcommand {
     @Option(names = "--null", paramLabel = "TEXT", description = "A field that means null. May be repeated.")
     private List<String> nullTexts = new ArrayList<>();
 
+    @Option(
+            names = "--skip",
+            paramLabel = "COLUMN",
+            description = "A column of the files to leave out. May be repeated.")
+    private List<String> skippedColumns = new ArrayList<>();
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -88,7 +94,7 @@ final class LoadCommand extends Subcommand {
             new Loader(
                             client,
                             table,
-                            new LoadOptions(create, level, delimiter, encoding, given, nullTexts),
+                            new LoadOptions(create, level, delimiter, encoding, given, nullTexts, skippedColumns),
                             out(),
                             err())
                     .load(files);

@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a CSV file below its header. Rows with nothing in them, and repeats of the header, are passed over. */
+/** The rows of a CSV file below its header. Rows with nothing but dashes in them, and repeats of the header, are passed over. */
 final class CsvRecords implements Records {
     private static final String DELIMITERS = ",;\t|";
     private static final int SAMPLE_ROWS = 200;
@@ -32,6 +32,9 @@ final class CsvRecords implements Records {
     private final LoadOptions options;
     private final Layout layout;
     private final List<String> names;
+    /** Whether the header has a space after every delimiter, so that the rows' are no part of their text. */
+    private final boolean spaced;
+
     private final CsvReader<CsvRecord> reader;
     private final Iterator<CsvRecord> rows;
     private CsvRecord row;
@@ -60,7 +63,8 @@ final class CsvRecords implements Records {
             throw new IOException(
                     "%s looks like a row of values; add a header line that names the columns".formatted(place()));
         }
-        reader = read(layout.delimiter());
+        spaced = names.size() > 1 && row.getFields().stream().skip(1).allMatch(field -> field.startsWith(" "));
+        reader = read(layout.delimiter(), spaced);
         rows = reader.iterator();
     }
 
@@ -90,7 +94,9 @@ final class CsvRecords implements Records {
 
     @Override
     public @Nullable String value(int index) {
-        return index >= row.getFieldCount() || row.getField(index).isEmpty() ? null : row.getField(index);
+        String field = index < row.getFieldCount() ? row.getField(index) : "";
+        field = spaced && index > 0 && field.startsWith(" ") ? field.substring(1) : field;
+        return field.isEmpty() ? null : field;
     }
 
     @Override
@@ -142,7 +148,7 @@ final class CsvRecords implements Records {
     /** The header is the row that names most of the table's columns, or else the first that is as wide as most rows. */
     private Optional<Layout> layoutWith(char delimiter, Set<String> columnNames) throws IOException {
         List<CsvRecord> sample = new ArrayList<>();
-        try (CsvReader<CsvRecord> top = read(delimiter)) {
+        try (CsvReader<CsvRecord> top = read(delimiter, true)) {
             top.stream()
                     .filter(candidate -> filled(candidate) > 0)
                     .limit(SAMPLE_ROWS)
@@ -177,11 +183,11 @@ final class CsvRecords implements Records {
                 .reduce((first, later) -> later.knownNames() > first.knownNames() ? later : first);
     }
 
-    private CsvReader<CsvRecord> read(char delimiter) throws IOException {
+    private CsvReader<CsvRecord> read(char delimiter, boolean spacesAroundQuotes) throws IOException {
         return CsvReader.builder()
                 .fieldSeparator(delimiter)
                 .detectBomHeader(true)
-                .trimWhitespacesAroundQuotes(false)
+                .trimWhitespacesAroundQuotes(spacesAroundQuotes)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
@@ -194,7 +200,7 @@ final class CsvRecords implements Records {
     private static long filled(CsvRecord row) {
         long count = 0;
         for (int index = 0; index < row.getFieldCount(); index++) {
-            count += row.getField(index).isBlank() ? 0 : 1;
+            count += row.getField(index).isBlank() || row.getField(index).equals("-") ? 0 : 1;
         }
         return count;
     }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param given how numbers and dates are spelled, where the user says so
  * @param nullTexts fields that mean null, besides the usual ones
+ * @param skippedColumns the files' columns to leave out
  */
 public record LoadOptions(
         boolean create,
@@ -18,4 +19,5 @@ public record LoadOptions(
         @Nullable Character delimiter,
         @Nullable Charset encoding,
         Set<Convention> given,
-        List<String> nullTexts) {}
+        List<String> nullTexts,
+        List<String> skippedColumns) {}

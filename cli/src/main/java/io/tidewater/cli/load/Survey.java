@@ -32,7 +32,7 @@ final class Survey {
 
     record Findings(List<Reading> readings, long rowCount) {}
 
-    /** {@code target} is null for a table that is yet to be made, and for a column without a name. */
+    /** {@code target} is null for a table that is yet to be made, and for a column that is left out. */
     private record Source(String name, @Nullable Column target, List<Trial> trials) {}
 
     private final Records records;
@@ -65,6 +65,8 @@ final class Survey {
             String name = records.names().get(sources.size());
             if (name.isBlank()) {
                 sources.add(new Source("", null, List.of()));
+            } else if (options.skippedColumns().stream().anyMatch(name::equalsIgnoreCase)) {
+                sources.add(new Source(name, null, List.of()));
             } else if (schema != null) {
                 Column target = targetOf(name, schema);
                 sources.add(new Source(target.name(), target, List.of(new Trial(target.type(), false))));
@@ -90,7 +92,7 @@ final class Survey {
                         .filter(column -> Records.comparable(column.name()).equals(Records.comparable(name)))
                         .toList());
         if (alike.size() != 1) {
-            throw new IOException("%s: the table has no column '%s'; it has %s"
+            throw new IOException("%s: the table has no column '%s' (--skip leaves one out); it has %s"
                     .formatted(
                             records.place(),
                             name,

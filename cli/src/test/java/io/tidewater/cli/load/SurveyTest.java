@@ -30,7 +30,7 @@ class SurveyTest {
                     new Column(5, "kwh", ColumnType.decimal(9, 3), true)),
             5);
     private static final LoadOptions DEFAULTS =
-            new LoadOptions(false, Level.REPLICATED, null, null, Set.of(), List.of());
+            new LoadOptions(false, Level.REPLICATED, null, null, Set.of(), List.of(), List.of("remarks"));
 
     @TempDir
     Path directory;
@@ -42,6 +42,7 @@ class SurveyTest {
                 "\uFEFFMeter ID;Read At;KWH\r\n1;01.02.2027 00:30;1.234,5\r\n\r\n2;13.02.2027 15:00:00;N/A\r\n;;\r\n",
                 "Readings, February\n\nmeter_id\tread_at\tkwh\t\n1\t01/02/2027 0:30\t1 234,50\t\n2\t13/02/2027 15:00\tNULL\t\n",
                 "Export,,\nmeter_id,read_at,kwh\n\"1\",\"2/1/2027 12:30 AM\",\"1,234.500\"\nmeter_id,read_at,kwh\n 2 ,2/13/2027 3:00 PM,\n",
+                "meter_id, Remarks, read_at, kwh\n1, \"a, b\", 2027-02-01 00:30, 1234.5\n2, c, 2027-02-13 15:00, \n",
                 "sep=|\nmeter_id|read_at|kwh\r1|1-Feb-2027 00:30|1.2345E+03\r2|Feb 13, 2027 16:00 +01:00|-",
             })
     void filesAsPeopleSaveThemReadLikeACleanOne(String content) throws IOException {
@@ -79,8 +80,8 @@ class SurveyTest {
 
     @Test
     void anOptionOrAnotherColumnSettlesAnAmbiguity() throws IOException {
-        LoadOptions monthFirst =
-                new LoadOptions(false, Level.REPLICATED, null, null, Set.of(Convention.MONTH_FIRST), List.of());
+        LoadOptions monthFirst = new LoadOptions(
+                false, Level.REPLICATED, null, null, Set.of(Convention.MONTH_FIRST), List.of(), List.of());
 
         assertThat(read("rows.csv", "meter_id;read_at;kwh\n1.234;01/02/2007;0,5", monthFirst))
                 .containsExactly("1234 2007-01-02T00:00 0.500");
