@@ -42,6 +42,7 @@ public final class LakePart implements AutoCloseable {
     private final NodeCatalog versions;
     private final SealWriter sealWriter;
     private final MergeWorker mergeWorker;
+    private final boolean compacting;
     private final TableRoles roles;
     private final Janitor janitor;
     private final LakeCatalog catalog;
@@ -56,6 +57,7 @@ public final class LakePart implements AutoCloseable {
             SealSource source,
             ParquetFiles parquet) {
         LakeSettings settings = LakeSettings.of(node.settings(), cache.capacityBytes());
+        this.compacting = settings.compactionEnabled();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
         this.versions = new NodeCatalog(new TableStore(store), cache, tasks, settings.manifestCacheBytes());
@@ -109,11 +111,12 @@ public final class LakePart implements AutoCloseable {
 
     /**
      * How many of a table's files are not split by day or settled yet, by the newest version that this node knows.
-     * While compaction is on and keeps up this stays in the dozens for each node that writes. It never blocks.
+     * While compaction keeps up this stays in the dozens for each node that writes, and with compaction off it is 0. It
+     * never blocks.
      */
     public int freshFileCount(long tableId) {
         KnownVersion known = versions.newest(tableId);
-        return known == null
+        return known == null || !compacting
                 ? 0
                 : known.root().manifests().stream()
                         .filter(ref -> !ref.shelf().byDay() && !ref.shelf().settled())

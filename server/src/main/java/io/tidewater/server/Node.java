@@ -112,6 +112,7 @@ public final class Node implements AutoCloseable {
         LakePart lake = own(LakePart.start(
                 context, cluster, store, objects.cache(), log.sealSource(), log.hotTier(), engine.parquetFiles()));
         durableTables.complete(lake.durableTables());
+        log.watchCompaction(lake::freshFileCount);
 
         NodeReports reports = new NodeReports(context, cluster);
         List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
