@@ -3,6 +3,7 @@
 
 From the repository's root, with JAVA_HOME set to a JDK 25:  log/src/test/planted/plant-bugs.py [SEEDS] [BUG...]
 """
+
 import os
 import re
 import subprocess
@@ -35,7 +36,11 @@ BUGS = {
     "trim-before-snapshot-is-synced": ("Trimmer", "wal.synced() < releasedAt", "false"),
     "recycle-under-a-pin": ("FilePool", "segment.isPinned()", "false"),
     "checksum-without-segment": ("Segment", "^ header.number() ^ header.salt()", ""),
-    "trust-pages-after-failed-fsync": ("Wal", "ByteBuffer.allocate(Segment.ENTRY_HEADER_BYTES)", "ByteBuffer.allocate(0)"),
+    "trust-pages-after-failed-fsync": (
+        "Wal",
+        "ByteBuffer.allocate(Segment.ENTRY_HEADER_BYTES)",
+        "ByteBuffer.allocate(0)",
+    ),
     "no-admission": ("Admission", "own > allowed || followers > allowed", "false"),
 }
 
@@ -58,7 +63,9 @@ def plant(name, libraries, seeds):
         sys.exit(f"{name}: {source} has {found} places with '{right}'")
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, source.name).write_text(text)
-        subprocess.run([JAVA / "javac", "-proc:none", "-cp", libraries, f"{folder}/{source.name}", "-d", folder], check=True)
+        subprocess.run(
+            [JAVA / "javac", "-proc:none", "-cp", libraries, f"{folder}/{source.name}", "-d", folder], check=True
+        )
         command = [JAVA / "java", "-cp", f"{folder}:{libraries}", "io.tidewater.log.sim.Simulation", "1", seeds]
         run = subprocess.run(command, capture_output=True, text=True)
     print(f"{name:32} {run.stdout.splitlines()[0][:150]}", flush=True)

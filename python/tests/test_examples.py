@@ -1,0 +1,95 @@
+"""The README's commands, the guides' code and the worked examples, run as they are printed."""
+
+import os
+import re
+import subprocess
+import sys
+
+import pytest
+from conftest import ROOT
+
+
+def blocks(page: str, language: str) -> list[str]:
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / page).read_text(), re.DOTALL | re.MULTILINE)
+
+
+@pytest.fixture
+def run(cluster, client):
+    """Runs a program where the test cluster is the default one, starting without the guides' table."""
+    folder = cluster.directory.parent
+    if not (folder / "bin").exists():
+        (folder / "bin").symlink_to(ROOT / "bin")
+    client.query("DROP TABLE IF EXISTS readings CASCADE")
+
+    def run_text(*command: str) -> str:
+        addressed = [
+            part.replace("http://127.0.0.1:7401", cluster.urls[0]).replace("http://127.0.0.1:7405", cluster.urls[1])
+            for part in command
+        ]
+        done = subprocess.run(
+            addressed,
+            cwd=folder,
+            env={**os.environ, "PYTHONPATH": str(ROOT / "python/src")},
+            capture_output=True,
+            text=True,
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    return run_text
+
+
+def test_the_readme_gets_a_row_to_durable(run):
+    (walk,) = [block for block in blocks("README.md", "sh") if "INSERT" in block]
+
+    printed = run("bash", "-euo", "pipefail", "-c", walk)
+
+    assert re.search(r"42 +1250", printed)
+    assert "durable" in printed
+
+
+def test_the_http_guide(run, client):
+    client.query("CREATE TABLE readings (meter_id BIGINT, ts TIMESTAMP, energy_wh BIGINT)")
+
+    printed = run("bash", "-e", "-c", "".join(blocks("docs/http.md", "sh")))
+
+    assert '"rows":1,"duplicate":false' in printed
+    assert '{"state":"not_written","next_sequence":1,"generation":1}' in printed
+    assert '"rows":[[1]]' in printed
+
+
+def test_the_python_guide(run):
+    assert run(sys.executable, "-c", blocks("docs/python-client.md", "python")[0]) == "[{'wh': Decimal('420')}]\n"
+
+
+def test_the_billing_example(run, cluster):
+    bill, with_late, again = (
+        line.split(": ", 1)[1]
+        for line in run(sys.executable, str(ROOT / "examples/billing.py"), cluster.urls[0]).splitlines()
+    )
+
+    assert bill == again == "[{'meter_id': 1, 'wh': 500}, {'meter_id': 2, 'wh': 500}]"
+    assert "570" in with_late
+
+
+def test_the_dashboard_example(run, cluster):
+    assert re.findall(r"(\d+) Wh", run(sys.executable, str(ROOT / "examples/dashboard.py"), cluster.urls[0])) == [
+        "100",
+        "350",
+    ]
+
+
+def test_the_example_alerts_use_metrics_that_exist(run, cluster):
+    served = run("curl", "-sS", f"{cluster.urls[0]}/metrics")
+
+    used = set(re.findall(r"tidewater_\w+", (ROOT / "deploy/alerts.yml").read_text()))
+
+    assert used and all(f"# TYPE {name} " in served for name in used)
+
+
+def test_every_link_between_pages_leads_somewhere():
+    pages = [ROOT / "README.md", *(ROOT / "docs").rglob("*.md")]
+    links = [(page, link) for page in pages for link in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())]
+
+    assert links
+    assert [(page.name, link) for page, link in links if not (page.parent / link).exists()] == []
