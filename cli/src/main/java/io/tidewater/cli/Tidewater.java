@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WatermarksCommand.class,
             WaitCommand.class,
             Bench.class,
+            Check.class,
             ClusterCommand.class,
             NodeCommand.class,
             StoreCommand.class,

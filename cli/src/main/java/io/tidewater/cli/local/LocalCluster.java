@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,12 +37,16 @@ public final class LocalCluster {
     private final Processes processes;
 
     private LocalCluster(Path directory) {
+        this(directory, _ -> List.of());
+    }
+
+    private LocalCluster(Path directory, Function<String, List<String>> launcher) {
         try {
             folder = new ClusterFolder(directory.toRealPath());
         } catch (IOException e) {
             throw new LaunchException("Cannot open " + directory, e);
         }
-        processes = new Processes(folder);
+        processes = new Processes(folder, launcher);
     }
 
     /** The cluster that was made in this folder, running or not. */
@@ -61,6 +66,11 @@ public final class LocalCluster {
             folder.save(plan);
         });
         return new LocalCluster(directory);
+    }
+
+    /** The same cluster, with some words before each process's command. They must end by executing it in place. */
+    public LocalCluster launchingWith(Function<String, List<String>> launcher) {
+        return new LocalCluster(directory(), launcher);
     }
 
     public Path directory() {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,9 +27,11 @@ final class Processes {
     private static final String MAIN_CLASS = "io.tidewater.cli.Tidewater";
 
     private final ClusterFolder folder;
+    private final Function<String, List<String>> launcher;
     private final Map<Long, Process> children = new ConcurrentHashMap<>();
 
-    Processes(ClusterFolder folder) {
+    Processes(ClusterFolder folder, Function<String, List<String>> launcher) {
+        this.launcher = launcher;
         this.folder = folder;
     }
 
@@ -42,7 +45,7 @@ final class Processes {
         Path log = folder.logOf(name);
         Files.createDirectories(folder.logs());
 
-        List<String> command = new ArrayList<>();
+        List<String> command = new ArrayList<>(launcher.apply(name));
         // Both become the JVM, under the same pid, and keep it from ending with the terminal.
         command.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

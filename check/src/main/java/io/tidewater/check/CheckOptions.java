@@ -1,0 +1,106 @@
+package io.tidewater.check;
+
+import io.tidewater.check.fault.FaultKind;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The shape of a run. */
+public final class CheckOptions {
+    private static final int MAX_PRODUCERS = 10_000;
+
+    @Option(names = "--seconds", paramLabel = "S", description = "How long to go on starting faults. Default: 120")
+    int seconds = 120;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Decides the faults and their order. Default: any")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000);
+
+    @Option(names = "--producers", paramLabel = "N", description = "Up to 10,000. Default: 200")
+    int producers = 200;
+
+    @Option(names = "--rate", paramLabel = "N", description = "About how many batches to begin each second. Default: 200")
+    int rate = 200;
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Of the table. Default: 12")
+    int partitions = 12;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "At least 3. Default: 3")
+    int nodes = 3;
+
+    @Option(
+            names = "--faults",
+            paramLabel = "KIND",
+            split = ",",
+            description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
+                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks and store.")
+    List<String> faults = new ArrayList<>(List.of("all"));
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
+    Map<String, String> settings = new TreeMap<>();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "A new folder for the cluster, its logs and the history. Default: a temporary one")
+    @Nullable
+    Path directory;
+
+    @Option(names = "--port", paramLabel = "P", description = "The cluster's first port. Default: any that are free")
+    int port;
+
+    public int nodes() {
+        return nodes;
+    }
+
+    /** 0 for any. */
+    public int port() {
+        return port;
+    }
+
+    public Map<String, String> settings() {
+        return settings;
+    }
+
+    void validate() {
+        if (seconds < 1 || rate < 1 || partitions < 1 || producers < 1 || producers > MAX_PRODUCERS) {
+            throw new IllegalArgumentException(
+                    "--seconds, --rate, --partitions and --producers must be positive, and --producers at most 10,000");
+        }
+    }
+
+    List<FaultKind> faultKinds() {
+        if (faults.equals(List.of("all"))) {
+            return List.of(FaultKind.values());
+        }
+        return faults.equals(List.of("none")) ? List.of() : faults.stream().map(CheckOptions::kindOf).toList();
+    }
+
+    /** The arguments that give the same faults and load again, wherever they run. */
+    List<String> toArguments() {
+        List<String> arguments = new ArrayList<>(List.of(
+                "check",
+                "--seconds=" + seconds,
+                "--seed=" + seed,
+                "--producers=" + producers,
+                "--rate=" + rate,
+                "--partitions=" + partitions,
+                "--nodes=" + nodes,
+                "--faults=" + String.join(",", faults)));
+        settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+        return arguments;
+    }
+
+    private static FaultKind kindOf(String name) {
+        return Arrays.stream(FaultKind.values())
+                .filter(kind -> kind.toString().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("There is no fault '%s'. Give all, none, or some of %s"
+                        .formatted(name, Arrays.toString(FaultKind.values()))));
+    }
+}

@@ -1,0 +1,39 @@
+package io.tidewater.check;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The processes under test. A process's name is {@link #STORE} or a node's ID. */
+public interface Testbed {
+    String STORE = "store";
+
+    List<String> nodes();
+
+    /** Of the process's HTTP port. A node's port for its peers is the next one. */
+    URI urlOf(String name);
+
+    /** The folder with all of a process's state. */
+    Path stateOf(String name);
+
+    /** The end of a process's log. */
+    String tailOf(String name);
+
+    boolean isRunning(String name);
+
+    /** Starts the process unless it is running, and does not wait for it. */
+    void start(String name);
+
+    /** A planned stop. It returns when the process has ended. */
+    void stop(String name);
+
+    /** SIGKILL. It returns when the processes have ended. */
+    void kill(List<String> names);
+
+    void pause(String name);
+
+    void resume(String name);
+
+    /** Kills the process and deletes its state. */
+    void wipe(String name);
+}

@@ -1,0 +1,41 @@
+package io.tidewater.check.fault;
+
+import java.util.Locale;
+
+/** What can be done to a cluster. */
+public enum FaultKind {
+    KILL(Group.PROCESS),
+    KILL_ALL(Group.PROCESS),
+    RESTART(Group.PROCESS),
+    PAUSE(Group.PROCESS),
+    CUT(Group.NETWORK),
+    ONE_WAY_CUT(Group.NETWORK),
+    EMPTY_DISK(Group.DISK),
+    OLD_DISK(Group.DISK),
+    CORRUPT_DISK(Group.DISK),
+    LOSE_ALL_DISKS(Group.DISK),
+    STORE(Group.STORE);
+
+    public enum Group {
+        PROCESS,
+        NETWORK,
+        DISK,
+        STORE
+    }
+
+    private final Group group;
+
+    FaultKind(Group group) {
+        this.group = group;
+    }
+
+    public Group group() {
+        return group;
+    }
+
+    /** As on the command line. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,185 @@
+package io.tidewater.check.fault;
+
+import io.tidewater.check.Pause;
+import io.tidewater.check.Testbed;
+import io.tidewater.check.history.Event;
+import io.tidewater.check.history.History;
+import io.tidewater.check.load.Http;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out single faults, and undoes all that are in force. Each is recorded before it takes effect. */
+public final class Injector {
+    private static final long STORE_CALL_MILLIS = 10_000;
+    private static final String STORE_CRASH = "killed";
+    private static final List<String> STORE_FAULTS = List.of(
+            STORE_CRASH,
+            "{\"down\": true}",
+            "{\"latency_ms\": 200, \"jitter_ms\": 600}",
+            "{\"throttle\": 0.5}",
+            "{\"bytes_per_second\": 100000}",
+            "{\"lose_reply\": 0.3}",
+            "{\"apply_late\": 0.3}",
+            "{\"latency_ms\": 50, \"jitter_ms\": 50, \"throttle\": 0.1, \"lose_reply\": 0.1, \"apply_late\": 0.1}");
+
+    private final Testbed testbed;
+    private final @Nullable Network network;
+    private final Http http;
+    private final History history;
+    private final Consumer<Event> events;
+    private final Set<String> stopped = new LinkedHashSet<>();
+    private final Set<String> paused = new LinkedHashSet<>();
+    private int storeFaults;
+
+    public Injector(Testbed testbed, @Nullable Network network, Http http, History history, Consumer<Event> events) {
+        this.testbed = testbed;
+        this.network = network;
+        this.http = http;
+        this.history = history;
+        this.events = events;
+    }
+
+    /** Returns whether it takes this one node wholly out and leaves the rest alone, so that they must take over. */
+    boolean inject(FaultKind kind, String node, SplittableRandom random) throws IOException {
+        switch (kind) {
+            case KILL -> kill(kind, List.of(node));
+            case KILL_ALL -> kill(kind, testbed.nodes());
+            case RESTART -> {
+                announce(kind, node);
+                stopped.add(node);
+                testbed.stop(node);
+            }
+            case PAUSE -> {
+                announce(kind, node);
+                paused.add(node);
+                testbed.pause(node);
+            }
+            case CUT, ONE_WAY_CUT -> {
+                return cut(kind, node, random);
+            }
+            case EMPTY_DISK -> {
+                kill(kind, List.of(node));
+                testbed.wipe(node);
+            }
+            case OLD_DISK -> rollBack(node, random);
+            case CORRUPT_DISK -> {
+                kill(kind, List.of(node));
+                events.accept(new Event.Fault("damage", Disks.corrupt(testbed.stateOf(node), random), true));
+            }
+            case LOSE_ALL_DISKS -> {
+                kill(kind, testbed.nodes());
+                testbed.nodes().forEach(testbed::wipe);
+                history.endEra();
+            }
+            case STORE -> spoilStore();
+        }
+        return kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS && kind != FaultKind.STORE;
+    }
+
+    /** Undoes all but the store's faults, so that nodes also have to come back under those. */
+    void healNodes() throws IOException {
+        if (network != null) {
+            network.heal();
+        }
+        paused.forEach(testbed::resume);
+        paused.clear();
+        stopped.forEach(testbed::start);
+        stopped.clear();
+    }
+
+    void healStore() {
+        if (testbed.isRunning(Testbed.STORE)) {
+            setStoreFaults("{}");
+        } else {
+            testbed.start(Testbed.STORE);
+        }
+    }
+
+    private void kill(FaultKind kind, List<String> nodes) {
+        announce(kind, String.join(" ", nodes));
+        for (String node : nodes) {
+            if (!stopped.contains(node) && !testbed.isRunning(node)) {
+                events.accept(new Event.Exited(node, testbed.tailOf(node)));
+            }
+        }
+        stopped.addAll(nodes);
+        testbed.kill(nodes);
+    }
+
+    private boolean cut(FaultKind kind, String node, SplittableRandom random) throws IOException {
+        Network cuts = Objects.requireNonNull(network);
+        List<String> others =
+                testbed.nodes().stream().filter(other -> !other.equals(node)).toList();
+        boolean whole = random.nextInt(3) > 0;
+        List<String> peers = whole ? others : List.of(others.get(random.nextInt(others.size())));
+        int way = random.nextInt(3);
+        boolean outward = kind == FaultKind.CUT || way == 0;
+        boolean inward = kind == FaultKind.CUT || way == 1;
+        boolean fromStore = random.nextInt(3) == 0;
+        String arrow = outward && inward ? "to and from" : outward ? "to" : inward ? "from" : "its connections to";
+        announce(kind, "%s, %s %s%s".formatted(node, arrow, String.join(" ", peers), fromStore ? ", and the store" : ""));
+        for (String peer : peers) {
+            if (outward) {
+                cuts.dropPackets(node, peer);
+            }
+            if (inward) {
+                cuts.dropPackets(peer, node);
+            }
+            if (!outward && !inward) {
+                cuts.dropConnections(node, peer);
+            }
+        }
+        if (fromStore) {
+            cuts.dropConnections(node, Testbed.STORE);
+        }
+        return whole && (outward || inward);
+    }
+
+    /** Copies the disk as a snapshot would, lets the node acknowledge more, and then puts the copy in its place. */
+    private void rollBack(String node, SplittableRandom random) throws IOException {
+        Path disk = testbed.stateOf(node);
+        Path copy = disk.resolveSibling(node + ".old");
+        events.accept(new Event.Fault("snapshot", node, true));
+        testbed.pause(node);
+        Disks.copy(disk, copy);
+        testbed.resume(node);
+        Pause.millis(random.nextLong(1_000, 8_000));
+        kill(FaultKind.OLD_DISK, List.of(node));
+        testbed.wipe(node);
+        Files.move(copy, disk);
+    }
+
+    /** Takes them in turn, so that a short run meets as many as it can. */
+    private void spoilStore() {
+        String fault = STORE_FAULTS.get(Math.floorMod(--storeFaults, STORE_FAULTS.size()));
+        announce(FaultKind.STORE, fault);
+        if (fault.equals(STORE_CRASH)) {
+            testbed.kill(List.of(Testbed.STORE));
+        } else {
+            setStoreFaults(fault);
+        }
+    }
+
+    private void setStoreFaults(String json) {
+        var call = http.put(Testbed.STORE, "/_faults", json, STORE_CALL_MILLIS).call();
+        if (!call.succeeded()) {
+            // The store's "down" drops every connection, so the one that was kept open may be dead.
+            call = http.put(Testbed.STORE, "/_faults", json, STORE_CALL_MILLIS).call();
+        }
+        if (!call.succeeded()) {
+            throw new IllegalStateException("The store did not take its faults: " + call.failure());
+        }
+    }
+
+    private void announce(FaultKind kind, String detail) {
+        events.accept(new Event.Fault(kind.toString(), detail, kind != FaultKind.RESTART && kind != FaultKind.STORE));
+    }
+}

@@ -1,0 +1,29 @@
+package io.tidewater.check.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** What every request has: whom it went to, when it began, and how it failed if it did. */
+public record Call(String node, long startMicros, @Nullable Failure failure) {
+    public static final String NO_ANSWER = "NO_ANSWER";
+    public static final String POSITION_LOST = "POSITION_LOST";
+
+    /**
+     * @param status of the HTTP answer, or 0 if none came
+     * @param outcome of a write, or empty
+     * @param hinted whether it had both {@code retry_after_ms} and a {@code Retry-After} header
+     */
+    public record Failure(int status, String code, String message, String outcome, boolean hinted) {}
+
+    public boolean succeeded() {
+        return failure == null;
+    }
+
+    public boolean failedWith(String code) {
+        return failure != null && failure.code().equals(code);
+    }
+
+    /** Whether the answer promised that this request added nothing. */
+    public boolean addedNothing() {
+        return failure != null && failure.outcome().equals("not_written");
+    }
+}

@@ -1,0 +1,122 @@
+package io.tidewater.check.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One thing that happened in a run. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface Event {
+    /** A request with its answer. */
+    sealed interface Exchange extends Event {
+        Call call();
+    }
+
+    /** Why a batch was sent, which decides what answers are proper. */
+    enum Purpose {
+        /** Every earlier batch of the producer is known to be replicated. */
+        IN_ORDER,
+        /** The batch before is only accepted, and may be lost by now. */
+        PIPELINED,
+        /** An attempt that a status call has fenced, arriving late. */
+        FENCED,
+        /** Other rows under a sequence that is used. */
+        IMPOSTOR
+    }
+
+    /** The way by which a read gets its rows. */
+    enum Source {
+        TABLE,
+        VIEW,
+        /** The marked rows, through the search index. */
+        SEARCH,
+        /** The marked rows, by their time. */
+        TIME,
+        /** The rows of the batch in {@link Read#after}, by their key. */
+        KEY;
+
+        public boolean isMarkedOnly() {
+            return this == SEARCH || this == TIME;
+        }
+    }
+
+    /**
+     * @param reached the level that the answer named, also if it was an error with the outcome {@code written}
+     * @param heard false if the producer went on as though the answer had been lost
+     */
+    record Write(
+            Call call,
+            Batch batch,
+            Purpose purpose,
+            Level asked,
+            long generation,
+            @Nullable Level reached,
+            @Nullable Receipt receipt,
+            boolean duplicate,
+            boolean heard)
+            implements Exchange {
+        public boolean reaches(Level level) {
+            return reached != null && reached.atLeast(level);
+        }
+    }
+
+    /** @param written the level of a {@code written} answer, and null for {@code not_written} */
+    record Status(Call call, Batch batch, long generation, @Nullable Level written, long nextSequence, long nextGeneration)
+            implements Exchange {}
+
+    record Wait(Call call, Receipt receipt, String stage) implements Exchange {}
+
+    /** A token for every partition, and the positions that a watermark or an earlier read gave for it. */
+    record Cut(int era, String token, long[] positions) {}
+
+    /**
+     * @param behind the partitions that the answer admitted to be stale
+     * @param digests by partition, for those that had rows
+     */
+    record Read(
+            Call call,
+            Source source,
+            @Nullable Receipt after,
+            @Nullable Cut at,
+            boolean staleOk,
+            Set<Integer> behind,
+            Map<Integer, Digest> digests)
+            implements Exchange {}
+
+    /** @param stages each one's positions by partition, with {@link #UNPROVED} for null */
+    record Watermarks(Call call, Map<String, long[]> stages) implements Exchange {
+        public static final long UNPROVED = -1;
+    }
+
+    /**
+     * The batches that follow those of the era's earlier listings, in order.
+     *
+     * @param complete false if more were left for the next listing
+     */
+    record Listing(Call call, List<Placed> batches, boolean complete) implements Exchange {}
+
+    /** The first event. */
+    record Began(int format, int partitions, String command) implements Event {
+        public static final int FORMAT = 1;
+    }
+
+    /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */
+    record Fault(String name, String detail, boolean abrupt) implements Event {}
+
+    /** The faults have been undone, at {@code healedMicros}, and the cluster has since shown progress. */
+    record Recovered(long healedMicros) implements Event {}
+
+    /** Every node's disk is gone. This ends an era, and no exchange spans it. */
+    record AllDisksLost() implements Event {}
+
+    /** Something that had to happen did not happen in time. */
+    record Stalled(String waitingFor) implements Event {}
+
+    /** A process ended by itself. */
+    record Exited(String process, String logTail) implements Event {}
+
+    /** The last event: the producers have had their time to settle every write. */
+    record Finished() implements Event {}
+}

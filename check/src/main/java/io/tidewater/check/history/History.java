@@ -1,0 +1,91 @@
+package io.tidewater.check.history;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * Writes a run's events as gzipped JSON lines, on one monotonic clock. A run is divided into <em>eras</em> by the
+ * losses of all disks, since those may take back rows that were only replicated.
+ */
+public final class History implements AutoCloseable {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** What a client believed belongs to an era that is over. Nothing was sent. */
+    public static final class EraEnded extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final long originNanos = System.nanoTime();
+    private final ReadWriteLock eraLock = new ReentrantReadWriteLock();
+    private final OutputStream out;
+    private volatile int era;
+    private boolean closed;
+
+    public History(Path file) throws IOException {
+        out = new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES, true), BUFFER_BYTES);
+    }
+
+    public long nowMicros() {
+        return (System.nanoTime() - originNanos) / 1_000;
+    }
+
+    public int era() {
+        return era;
+    }
+
+    /** Makes an exchange and records it, both within the given era. */
+    public <T extends Event> T record(int expectedEra, Supplier<T> exchange) {
+        eraLock.readLock().lock();
+        try {
+            if (era != expectedEra) {
+                throw new EraEnded();
+            }
+            T event = exchange.get();
+            record(event);
+            return event;
+        } finally {
+            eraLock.readLock().unlock();
+        }
+    }
+
+    public synchronized void record(Event event) {
+        if (closed) {
+            return;
+        }
+        try {
+            out.write(Entry.JSON.writeValueAsBytes(new Entry(nowMicros(), event)));
+            out.write('\n');
+            // Flushing at each fault lets a run be judged while it goes on, or after it was cut short.
+            if (!(event instanceof Event.Exchange)) {
+                out.flush();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Call it while every node is dead. It waits for the exchanges that are under way. */
+    public void endEra() {
+        eraLock.writeLock().lock();
+        try {
+            record(new Event.AllDisksLost());
+            era = era() + 1;
+        } finally {
+            eraLock.writeLock().unlock();
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closed = true;
+        out.close();
+    }
+}

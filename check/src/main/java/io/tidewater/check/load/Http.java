@@ -1,0 +1,107 @@
+package io.tidewater.check.load;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.tidewater.check.Testbed;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Call.Failure;
+import io.tidewater.check.history.History;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Sends one request to one process, once. A failure is a value, since most are expected. */
+public final class Http implements AutoCloseable {
+    /** How much longer than its {@code timeout_ms} a node is given to answer. */
+    static final long SLACK_MILLIS = 1_000;
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    /** @param body the answer or, if the call failed, its {@code error} object */
+    public record Reply(Call call, JsonNode body) {}
+
+    private final HttpClient client = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .executor(Executors.newVirtualThreadPerTaskExecutor())
+            .build();
+    private final Testbed testbed;
+    private final History history;
+
+    public Http(Testbed testbed, History history) {
+        this.testbed = testbed;
+        this.history = history;
+    }
+
+    public Reply get(String process, String path, long patienceMillis) {
+        return send(process, request(process, path), patienceMillis);
+    }
+
+    public Reply put(String process, String path, String body, long patienceMillis) {
+        return send(process, request(process, path).PUT(BodyPublishers.ofString(body)), patienceMillis);
+    }
+
+    public Reply post(String node, String path, Map<String, ?> arguments, long timeoutMillis) {
+        Map<String, Object> body = new HashMap<>(arguments);
+        body.put("timeout_ms", timeoutMillis);
+        return post(node, path, "application/json", JSON.valueToTree(body).toString(), timeoutMillis + SLACK_MILLIS);
+    }
+
+    /** After {@code patienceMillis} it hangs up, whatever the node is doing. */
+    Reply post(String node, String path, String contentType, String body, long patienceMillis) {
+        return send(
+                node,
+                request(node, path).header("Content-Type", contentType).POST(BodyPublishers.ofString(body)),
+                patienceMillis);
+    }
+
+    @Override
+    public void close() {
+        client.shutdownNow();
+    }
+
+    private HttpRequest.Builder request(String process, String path) {
+        return HttpRequest.newBuilder(testbed.urlOf(process).resolve(path));
+    }
+
+    private Reply send(String process, HttpRequest.Builder request, long patienceMillis) {
+        long startMicros = history.nowMicros();
+        var pending = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        Failure failure;
+        JsonNode body = MissingNode.getInstance();
+        try {
+            HttpResponse<String> response = pending.get(patienceMillis, TimeUnit.MILLISECONDS);
+            body = JSON.readTree(response.body());
+            if (response.statusCode() == 200) {
+                return new Reply(new Call(process, startMicros, null), body);
+            }
+            body = body.has("error") ? body.get("error") : body;
+            failure = new Failure(
+                    response.statusCode(),
+                    body.path("code").asText(),
+                    body.path("message").asText(body.toString()),
+                    body.path("outcome").asText(),
+                    body.path("retry_after_ms").isNumber()
+                            && response.headers().firstValue("Retry-After").isPresent());
+        } catch (ExecutionException | TimeoutException e) {
+            failure = new Failure(0, Call.NO_ANSWER, String.valueOf(e.getCause() == null ? e : e.getCause()), "", false);
+        } catch (JsonProcessingException e) {
+            failure = new Failure(0, "NOT_JSON", e.getOriginalMessage(), "", false);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
+        } finally {
+            pending.cancel(true);
+        }
+        return new Reply(new Call(process, startMicros, failure), body);
+    }
+}

@@ -1,0 +1,238 @@
+package io.tidewater.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.Pause;
+import io.tidewater.check.history.Batch;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event.Purpose;
+import io.tidewater.check.history.Event.Status;
+import io.tidewater.check.history.Event.Write;
+import io.tidewater.check.history.History;
+import io.tidewater.check.history.Level;
+import io.tidewater.check.history.Receipt;
+import io.tidewater.check.load.Http.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A producer that follows the documented protocol over a bad connection: answers get lost and timeouts are too short.
+ * It never sends a batch again once it has given it up, so a batch that turns up after all can be told from its
+ * successor under the same sequence.
+ */
+final class Producer {
+    private static final double LOST_ANSWERS = 0.05;
+    private static final double SHORT_TIMEOUTS = 0.06;
+    private static final int SHORT_TIMEOUT_MILLIS = 12;
+    private static final int MAX_PIPELINE = 4;
+    private static final int MAX_BACKOFF_MILLIS = 400;
+
+    private final Session session;
+    private final int number;
+    private final SplittableRandom random;
+    private int era;
+    private long nextSequence;
+    private long generation;
+    private boolean inStep = true;
+    private @Nullable Batch lastWritten;
+
+    Producer(Session session, int number, SplittableRandom random) {
+        this.session = session;
+        this.number = number;
+        this.random = random;
+    }
+
+    /** Sends a batch or a few, and returns once each is known to be replicated or known not to be written. */
+    void step() {
+        try {
+            if (!inStep || era != session.history.era()) {
+                getInStep();
+            }
+            double choice = random.nextDouble();
+            if (choice < 0.03 && lastWritten != null) {
+                write(lastWritten, Purpose.IN_ORDER, anyLevel(), generation);
+            } else if (choice < 0.04 && lastWritten != null) {
+                write(session.newBatch(number, lastWritten.sequence()), Purpose.IMPOSTOR, anyLevel(), generation);
+            } else {
+                settleAll(sendNew(anyLevel()));
+            }
+        } catch (History.EraEnded _) {
+            inStep = false;
+        }
+    }
+
+    /** Few are durable, since each one seals a file and so keeps the hot tier short. */
+    private Level anyLevel() {
+        double choice = random.nextDouble();
+        return choice < 0.002 ? Level.DURABLE : choice < 0.25 ? Level.ACCEPTED : Level.REPLICATED;
+    }
+
+    private List<Write> sendNew(Level level) {
+        List<Write> sent = new ArrayList<>();
+        int count = level == Level.ACCEPTED ? 1 + random.nextInt(MAX_PIPELINE) : 1;
+        do {
+            Batch batch = session.newBatch(number, nextSequence + sent.size());
+            sent.add(write(batch, sent.isEmpty() ? Purpose.IN_ORDER : Purpose.PIPELINED, level, generation));
+        } while (sent.size() < count && sent.getLast().heard() && sent.getLast().call().succeeded());
+        return sent;
+    }
+
+    private void settleAll(List<Write> sent) {
+        long sentGeneration = generation;
+        boolean written = true;
+        for (Write first : sent) {
+            // Once one is not written, neither are those after it, and the status call must agree.
+            written = written ? settle(first) : isWritten(first.batch(), sentGeneration);
+            if (written) {
+                lastWritten = first.batch();
+                nextSequence = first.batch().sequence() + 1;
+                session.writtenMicros.accumulateAndGet(first.call().startMicros(), Math::max);
+            }
+        }
+        if (generation != sentGeneration && random.nextBoolean()) {
+            Batch fenced = sent.stream()
+                    .map(Write::batch)
+                    .filter(batch -> batch.sequence() == nextSequence)
+                    .findFirst()
+                    .orElse(sent.getLast().batch());
+            write(fenced, Purpose.FENCED, Level.REPLICATED, sentGeneration);
+        }
+    }
+
+    /** Returns whether the batch is written. */
+    private boolean settle(Write first) {
+        Batch batch = first.batch();
+        if (first.heard() && first.call().addedNothing() && first.purpose() == Purpose.IN_ORDER) {
+            // The outcome is taken at its word, without a status call, and the sequence goes to another batch.
+            inStep = !contradicts(first);
+            backOff();
+            return false;
+        }
+        if (first.heard() && first.receipt() != null && (first.reaches(Level.REPLICATED) || survives(first.receipt()))) {
+            return true;
+        }
+        while (random.nextInt(4) > 0) {
+            Level level = first.asked() == Level.DURABLE ? Level.DURABLE : Level.REPLICATED;
+            Write again = write(batch, Purpose.IN_ORDER, level, generation);
+            if (again.heard() && again.reaches(Level.REPLICATED)) {
+                return true;
+            }
+            backOff();
+        }
+        return isWritten(batch, generation);
+    }
+
+    private static boolean contradicts(Write write) {
+        return write.call().failure() != null && write.call().failure().status() == 409;
+    }
+
+    private boolean survives(Receipt receipt) {
+        while (true) {
+            Call call = session.await(era, session.anyNode(random), receipt, Level.REPLICATED.text());
+            if (call.succeeded() || call.failedWith(Call.POSITION_LOST)) {
+                return call.succeeded();
+            }
+            backOff();
+        }
+    }
+
+    private boolean isWritten(Batch batch, long attemptGeneration) {
+        return finalStatus(batch, attemptGeneration).written() != null;
+    }
+
+    /** Learns where the producer stands after a restore, or after an answer that should not have come. */
+    private void getInStep() {
+        era = session.history.era();
+        nextSequence = finalStatus(session.newBatch(number, nextSequence + MAX_PIPELINE), generation)
+                .nextSequence();
+        if (lastWritten != null && lastWritten.sequence() >= nextSequence) {
+            lastWritten = null;
+        }
+        if (lastWritten != null) {
+            write(lastWritten, Purpose.IN_ORDER, Level.REPLICATED, generation);
+        }
+        inStep = true;
+    }
+
+    private Status finalStatus(Batch batch, long attemptGeneration) {
+        while (true) {
+            Status status = session.history.record(era, () -> askStatus(batch, attemptGeneration));
+            if (status.call().succeeded() && random.nextDouble() >= LOST_ANSWERS) {
+                generation = Math.max(generation, status.nextGeneration());
+                return status;
+            }
+            backOff();
+        }
+    }
+
+    private Status askStatus(Batch batch, long attemptGeneration) {
+        Reply reply = session.http.post(
+                session.anyNode(random),
+                Schema.TABLE_PATH + "/status",
+                Map.of("producer", name(), "sequence", batch.sequence(), "generation", attemptGeneration),
+                random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Session.TIMEOUT_MILLIS);
+        JsonNode body = reply.body();
+        return new Status(
+                reply.call(),
+                batch,
+                attemptGeneration,
+                body.path("state").asText().equals("written") ? levelOf(body) : null,
+                body.path("next_sequence").asLong(),
+                body.path("generation").asLong());
+    }
+
+    private Write write(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
+        Write write = session.history.record(era, () -> send(batch, purpose, level, attemptGeneration));
+        if (write.receipt() != null) {
+            session.receipts.add(write.receipt());
+        }
+        return write;
+    }
+
+    private Write send(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
+        // Of the short timeouts, half are the node's, and in the other half the client hangs up.
+        double choice = random.nextDouble() / SHORT_TIMEOUTS;
+        long timeoutMillis = choice < 0.5 ? shortMillis() : Session.TIMEOUT_MILLIS;
+        long patienceMillis = choice >= 0.5 && choice < 1 ? shortMillis() : timeoutMillis + Http.SLACK_MILLIS;
+        String path = "%s/rows?producer=%s&sequence=%d&level=%s&generation=%d&timeout_ms=%d"
+                .formatted(Schema.TABLE_PATH, name(), batch.sequence(), level.text(), attemptGeneration, timeoutMillis);
+        Reply reply = session.http.post(session.anyNode(random), path, "text/csv", batch.toCsv(), patienceMillis);
+        JsonNode body = reply.body();
+        Receipt receipt = reply.call().succeeded()
+                ? new Receipt(
+                        batch,
+                        body.path("partition").asInt(),
+                        body.path("position").asLong(),
+                        body.path("token").asText())
+                : null;
+        return new Write(
+                reply.call(),
+                batch,
+                purpose,
+                level,
+                attemptGeneration,
+                levelOf(body),
+                receipt,
+                body.path("duplicate").asBoolean(),
+                random.nextDouble() >= LOST_ANSWERS);
+    }
+
+    private static @Nullable Level levelOf(JsonNode body) {
+        return body.hasNonNull("level") ? Level.parse(body.get("level").asText()) : null;
+    }
+
+    private String name() {
+        return "producer-" + number;
+    }
+
+    private long shortMillis() {
+        return 1 + random.nextInt(SHORT_TIMEOUT_MILLIS);
+    }
+
+    /** Often hardly at all, so that a retry or a status call races the attempt before it. */
+    private void backOff() {
+        Pause.millis(random.nextBoolean() ? 1 : random.nextInt(MAX_BACKOFF_MILLIS));
+    }
+}

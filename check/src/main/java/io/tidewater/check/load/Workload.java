@@ -1,0 +1,124 @@
+package io.tidewater.check.load;
+
+import io.tidewater.check.Pause;
+import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** All the clients of a run, each on a virtual thread. */
+public final class Workload {
+    private static final int READERS = 6;
+    private static final long READ_GAP_MILLIS = 50;
+    private static final long WATCH_GAP_MILLIS = 40;
+    private static final long LIST_GAP_MILLIS = 1_000;
+    /** However large the table grows, an observer rests about as long as it worked, up to this. */
+    private static final long MAX_REST_MILLIS = 1_000;
+
+    private final Session session;
+    private final SplittableRandom random;
+    private final Reader probe;
+    private final CountDownLatch stopWriting = new CountDownLatch(1);
+    private final List<Thread> producers = new ArrayList<>();
+    private final List<Thread> observers = new ArrayList<>();
+    private final AtomicReference<@Nullable Throwable> crash = new AtomicReference<>();
+
+    public Workload(Http http, History history, List<String> nodes, int partitions, SplittableRandom random) {
+        this.session = new Session(http, history, nodes, partitions);
+        this.random = random;
+        this.probe = new Reader(session, random.split());
+    }
+
+    /** Half of the rate is shared evenly, and half by Zipf's law. */
+    public void start(int producerCount, int writesPerSecond) {
+        double harmonic = IntStream.rangeClosed(1, producerCount).mapToDouble(rank -> 1.0 / rank).sum();
+        for (int number = 0; number < producerCount; number++) {
+            double share = 0.5 / producerCount + 0.5 / (number + 1) / harmonic;
+            Producer producer = new Producer(session, number, random.split());
+            SplittableRandom pace = random.split();
+            producers.add(launch(() -> produce(producer, 1e6 / (share * writesPerSecond), pace)));
+        }
+        for (int reader = 0; reader < READERS; reader++) {
+            observe(new Reader(session, random.split())::step, READ_GAP_MILLIS);
+        }
+        session.nodes.forEach(node -> observe(new Watcher(session, node, random.split())::step, WATCH_GAP_MILLIS));
+        observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
+    }
+
+    public boolean hasWrittenSince(long micros) {
+        return session.writtenMicros.get() >= micros;
+    }
+
+    public boolean hasListedSince(long micros) {
+        return session.listedMicros.get() >= micros;
+    }
+
+    /** Makes one recorded read of every partition. It is for one thread only. */
+    public boolean canRead(String node, Source source) {
+        return probe.read(node, source, null, null, false);
+    }
+
+    /** Lets each producer settle what it has sent, and send no more. */
+    public void stopWriting() {
+        stopWriting.countDown();
+    }
+
+    public long busyProducers() {
+        return producers.stream().filter(Thread::isAlive).count();
+    }
+
+    /** Fails if a client died of a bug in the checker, since the history then proves less than it seems to. */
+    public void stop() throws InterruptedException {
+        List<Thread> all = new ArrayList<>(producers);
+        all.addAll(observers);
+        all.forEach(Thread::interrupt);
+        for (Thread thread : all) {
+            thread.join(Duration.ofSeconds(1));
+        }
+        if (crash.get() != null) {
+            throw new IllegalStateException("One of the checker's clients failed", crash.get());
+        }
+    }
+
+    private void produce(Producer producer, double meanGapMicros, SplittableRandom pace) {
+        try {
+            while (!stopWriting.await((long) (pace.nextExponential() * meanGapMicros), TimeUnit.MICROSECONDS)) {
+                producer.step();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void observe(Runnable step, long gapMillis) {
+        observers.add(launch(() -> {
+            while (true) {
+                long startMicros = session.history.nowMicros();
+                try {
+                    step.run();
+                } catch (History.EraEnded _) {
+                    continue;
+                }
+                Pause.millis(Math.clamp((session.history.nowMicros() - startMicros) / 1_000, gapMillis, MAX_REST_MILLIS));
+            }
+        }));
+    }
+
+    private Thread launch(Runnable work) {
+        return Thread.ofVirtual()
+                .uncaughtExceptionHandler((_, failure) -> {
+                    if (!(failure instanceof CancellationException)) {
+                        crash.compareAndSet(null, failure);
+                    }
+                })
+                .start(work);
+    }
+}

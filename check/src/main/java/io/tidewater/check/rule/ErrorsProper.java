@@ -1,0 +1,51 @@
+package io.tidewater.check.rule;
+
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Call.Failure;
+import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Exchange;
+import io.tidewater.check.history.Event.Read;
+import io.tidewater.check.history.Event.Wait;
+import io.tidewater.check.history.Event.Write;
+import java.util.Map;
+import java.util.Set;
+
+/** An error is one that the request could earn. A refusal has a retry hint, and a failed write has an outcome. */
+final class ErrorsProper implements Rule {
+    private static final Map<String, Integer> PASSING = Map.of("OVERLOADED", 429, "UNAVAILABLE", 503, "TIMEOUT", 504);
+    private static final Set<String> OUTCOMES = Set.of("not_written", "unknown", "written");
+
+    @Override
+    public void see(Entry entry, Ledger ledger, Violations violations) {
+        if (!(entry.event() instanceof Exchange exchange)) {
+            return;
+        }
+        Failure failure = exchange.call().failure();
+        if (failure == null || failure.code().equals(Call.NO_ANSWER)) {
+            return;
+        }
+        if (failure.status() != PASSING.getOrDefault(failure.code(), -1)
+                && !earnedBy(exchange).contains(failure.code())) {
+            violations.add("The request did not earn " + failure.code());
+        } else if ((failure.status() == 429 || failure.status() == 503) && !failure.hinted()) {
+            violations.add("A refusal has no retry hint");
+        } else if (exchange instanceof Write && !OUTCOMES.contains(failure.outcome())) {
+            violations.add("A failed write has no outcome");
+        }
+    }
+
+    private static Set<String> earnedBy(Exchange exchange) {
+        return switch (exchange) {
+            case Write write ->
+                switch (write.purpose()) {
+                    case IN_ORDER -> Set.of();
+                    case PIPELINED -> Set.of("SEQUENCE_GAP");
+                    case FENCED -> Set.of("FENCED");
+                    case IMPOSTOR -> Set.of("SEQUENCE_REUSED");
+                };
+            case Wait _ -> Set.of(Call.POSITION_LOST);
+            case Read read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
+            default -> Set.of();
+        };
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidewater.check.rule;
+
+import io.tidewater.check.history.Digest;
+import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Read;
+import io.tidewater.check.history.Event.Source;
+
+/** A read has all that any client knew to be replicated before it began, but for partitions that it lists as behind. */
+final class ReadsFresh implements Rule {
+    private Floors replicated = new Floors();
+
+    @Override
+    public void beginEra(Ledger ledger, Violations violations) {
+        replicated = new Floors();
+    }
+
+    @Override
+    public void see(Entry entry, Ledger ledger, Violations violations) {
+        if (entry.event() instanceof Read read && read.call().succeeded()) {
+            if (!read.staleOk() && !read.behind().isEmpty()) {
+                violations.add("A read is behind without stale_ok");
+            } else if (read.at() == null && read.source() != Source.KEY) {
+                check(read, ledger, violations);
+            }
+        }
+        for (Claim claim : Claim.in(entry.event())) {
+            if (claim.isReplicated()) {
+                replicated.raise(entry, claim.partition(), claim.position());
+            }
+        }
+    }
+
+    private void check(Read read, Ledger ledger, Violations violations) {
+        for (int partition = 0; partition < ledger.partitions(); partition++) {
+            long floor = replicated.before(read.call().startMicros(), partition);
+            long owed = ledger.upTo(partition, floor, read.source().isMarkedOnly()).last();
+            if (!read.behind().contains(partition) && read.digests().getOrDefault(partition, Digest.EMPTY).last() < owed) {
+                violations.add("Partition %d had reached %d before the read began".formatted(partition, owed));
+                return;
+            }
+        }
+    }
+}
