@@ -67,7 +67,9 @@ public abstract class CheckCommand implements Callable<Integer> {
         }
         Testbed testbed = testbed(directory, options, cuts ? Network::launcherOf : _ -> List.of());
         Path history = directory.resolve("history.jsonl.gz");
-        out().printf("tidewater %s%nThe history and the logs are in %s%n", String.join(" ", options.toArguments()), directory);
+        out().printf(
+                        "tidewater %s%nThe history and the logs are in %s%n",
+                        String.join(" ", options.toArguments()), directory);
         new Run(options, testbed, cuts ? new Network(testbed) : null, out()).play(kinds, history);
         int exitCode = judge(history);
         if (exitCode == 0) {

@@ -24,7 +24,10 @@ public final class CheckOptions {
     @Option(names = "--producers", paramLabel = "N", description = "Up to 10,000. Default: 200")
     int producers = 200;
 
-    @Option(names = "--rate", paramLabel = "N", description = "About how many batches to begin each second. Default: 200")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "About how many batches to begin each second. Default: 200")
     int rate = 200;
 
     @Option(names = "--partitions", paramLabel = "N", description = "Of the table. Default: 12")
@@ -78,7 +81,9 @@ public final class CheckOptions {
         if (faults.equals(List.of("all"))) {
             return List.of(FaultKind.values());
         }
-        return faults.equals(List.of("none")) ? List.of() : faults.stream().map(CheckOptions::kindOf).toList();
+        return faults.equals(List.of("none"))
+                ? List.of()
+                : faults.stream().map(CheckOptions::kindOf).toList();
     }
 
     /** The arguments that give the same faults and load again, wherever they run. */

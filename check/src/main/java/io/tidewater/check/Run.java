@@ -30,7 +30,8 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
         Runtime.getRuntime().addShutdownHook(reaper);
         try (History history = new History(historyFile);
                 Http http = new Http(testbed, history)) {
-            history.record(new Event.Began(Event.Began.FORMAT, options.partitions, String.join(" ", options.toArguments())));
+            history.record(
+                    new Event.Began(Event.Began.FORMAT, options.partitions, String.join(" ", options.toArguments())));
             play(kinds, history, http);
             history.record(new Event.Finished());
         } finally {
@@ -72,17 +73,20 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
 
     private void createSchema(Http http) throws IOException {
         for (String sql : Schema.statements(options.partitions)) {
-            Call call = http.post(testbed.nodes().getFirst(), "/v1/sql", Map.of("sql", sql), DDL_MILLIS).call();
+            Call call = http.post(testbed.nodes().getFirst(), "/v1/sql", Map.of("sql", sql), DDL_MILLIS)
+                    .call();
             if (call.failure() != null) {
-                throw new IOException("The checker's table could not be made: " + call.failure().message());
+                throw new IOException("The checker's table could not be made: "
+                        + call.failure().message());
             }
         }
     }
 
     private static String describe(Event event, long nowMicros) {
         return switch (event) {
-            case Event.Fault fault -> fault.name() + ": " + fault.detail();
-            case Event.Recovered recovered -> "  recovered in %.1f s".formatted((nowMicros - recovered.healedMicros()) / 1e6);
+            case Event.Fault fault -> "%s: %.150s".formatted(fault.name(), fault.detail());
+            case Event.Recovered recovered ->
+                "  recovered in %.1f s".formatted((nowMicros - recovered.healedMicros()) / 1e6);
             case Event.Stalled stalled -> "STALLED, waiting for " + stalled.waitingFor();
             case Event.Exited exited -> "EXITED: " + exited.process();
             default -> event.toString();

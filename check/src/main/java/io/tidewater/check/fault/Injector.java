@@ -37,7 +37,7 @@ public final class Injector {
     private final Consumer<Event> events;
     private final Set<String> stopped = new LinkedHashSet<>();
     private final Set<String> paused = new LinkedHashSet<>();
-    private int storeFaults;
+    private int storeFault = -1;
 
     public Injector(Testbed testbed, @Nullable Network network, Http http, History history, Consumer<Event> events) {
         this.testbed = testbed;
@@ -79,7 +79,7 @@ public final class Injector {
                 testbed.nodes().forEach(testbed::wipe);
                 history.endEra();
             }
-            case STORE -> spoilStore();
+            case STORE -> spoilStore(random);
         }
         return kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS && kind != FaultKind.STORE;
     }
@@ -125,7 +125,9 @@ public final class Injector {
         boolean inward = kind == FaultKind.CUT || way == 1;
         boolean fromStore = random.nextInt(3) == 0;
         String arrow = outward && inward ? "to and from" : outward ? "to" : inward ? "from" : "its connections to";
-        announce(kind, "%s, %s %s%s".formatted(node, arrow, String.join(" ", peers), fromStore ? ", and the store" : ""));
+        announce(
+                kind,
+                "%s, %s %s%s".formatted(node, arrow, String.join(" ", peers), fromStore ? ", and the store" : ""));
         for (String peer : peers) {
             if (outward) {
                 cuts.dropPackets(node, peer);
@@ -157,9 +159,10 @@ public final class Injector {
         Files.move(copy, disk);
     }
 
-    /** Takes them in turn, so that a short run meets as many as it can. */
-    private void spoilStore() {
-        String fault = STORE_FAULTS.get(Math.floorMod(--storeFaults, STORE_FAULTS.size()));
+    /** Takes them in turn from any start, so that a short run meets as many as it can. */
+    private void spoilStore(SplittableRandom random) {
+        storeFault = (storeFault < 0 ? random.nextInt(STORE_FAULTS.size()) : storeFault + 1) % STORE_FAULTS.size();
+        String fault = STORE_FAULTS.get(storeFault);
         announce(FaultKind.STORE, fault);
         if (fault.equals(STORE_CRASH)) {
             testbed.kill(List.of(Testbed.STORE));

@@ -66,7 +66,9 @@ public final class Network {
 
     /** What to put before a process's command. A node's ID is "n" and a number. */
     public static List<String> launcherOf(String name) {
-        return name.equals(Testbed.STORE) ? List.of() : List.of("setpriv", "--clear-groups", "--regid=" + groupOf(name));
+        return name.equals(Testbed.STORE)
+                ? List.of()
+                : List.of("setpriv", "--clear-groups", "--regid=" + groupOf(name));
     }
 
     /** Loses every packet from one node to another, whichever opened the connection. */
@@ -92,8 +94,11 @@ public final class Network {
     }
 
     private static String rulesFor(List<String> nodes) {
-        String mark = "add rule inet tidewater_check marks ct direction original meta skgid %1$d ct mark set %1$d\n";
-        return nodes.stream().map(node -> mark.formatted(groupOf(node))).collect(Collectors.joining("", TABLE, ""));
+        return nodes.stream()
+                .map(node ->
+                        "add rule inet tidewater_check marks ct direction original meta skgid %1$d ct mark set %1$d\n"
+                                .formatted(groupOf(node)))
+                .collect(Collectors.joining("", TABLE, ""));
     }
 
     private static int groupOf(String node) {

@@ -99,7 +99,10 @@ public final class Progress {
             }
         }
         Reply health = http.get(node, "/health", CALL_MILLIS);
-        return failureOf(health).or(() -> unless(!health.body().hasNonNull("voting_waits_for"), health.body().toString()));
+        return failureOf(health)
+                .or(() -> unless(
+                        !health.body().hasNonNull("voting_waits_for"),
+                        health.body().toString()));
     }
 
     private boolean restarts(String node) {
@@ -132,7 +135,8 @@ public final class Progress {
         List<String> tokens = List.of(replicated.get("token").asText());
         return firstOf(
                 Schema.STAGES,
-                stage -> failureOf(http.post(node, "/v1/wait", Map.of("tokens", tokens, "stage", stage), FAILOVER_MILLIS))
+                stage -> failureOf(
+                                http.post(node, "/v1/wait", Map.of("tokens", tokens, "stage", stage), FAILOVER_MILLIS))
                         .map(failure -> stage + " to pass what is replicated: " + failure));
     }
 

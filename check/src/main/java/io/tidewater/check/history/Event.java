@@ -63,8 +63,13 @@ public sealed interface Event {
     }
 
     /** @param written the level of a {@code written} answer, and null for {@code not_written} */
-    record Status(Call call, Batch batch, long generation, @Nullable Level written, long nextSequence, long nextGeneration)
-            implements Exchange {}
+    record Status(
+            Call call,
+            Batch batch,
+            long generation,
+            @Nullable Level written,
+            long nextSequence,
+            long nextGeneration) implements Exchange {}
 
     record Wait(Call call, Receipt receipt, String stage) implements Exchange {}
 

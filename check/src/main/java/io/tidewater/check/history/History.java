@@ -30,7 +30,8 @@ public final class History implements AutoCloseable {
     private boolean closed;
 
     public History(Path file) throws IOException {
-        out = new BufferedOutputStream(new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES, true), BUFFER_BYTES);
+        out = new BufferedOutputStream(
+                new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES, true), BUFFER_BYTES);
     }
 
     public long nowMicros() {

@@ -93,7 +93,8 @@ public final class Http implements AutoCloseable {
                     body.path("retry_after_ms").isNumber()
                             && response.headers().firstValue("Retry-After").isPresent());
         } catch (ExecutionException | TimeoutException e) {
-            failure = new Failure(0, Call.NO_ANSWER, String.valueOf(e.getCause() == null ? e : e.getCause()), "", false);
+            failure =
+                    new Failure(0, Call.NO_ANSWER, String.valueOf(e.getCause() == null ? e : e.getCause()), "", false);
         } catch (JsonProcessingException e) {
             failure = new Failure(0, "NOT_JSON", e.getOriginalMessage(), "", false);
         } catch (InterruptedException _) {

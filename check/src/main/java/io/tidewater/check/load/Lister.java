@@ -43,13 +43,18 @@ final class Lister {
 
     private Listing nextPage() {
         Reply reply = session.http.post(
-                session.anyNode(random), "/v1/sql", Map.of("sql", Schema.listing(listed, PAGE_BATCHES)), TIMEOUT_MILLIS);
-        List<Placed> batches = reply.body().path("rows").valueStream().map(Lister::placedOf).toList();
+                session.anyNode(random),
+                "/v1/sql",
+                Map.of("sql", Schema.listing(listed, PAGE_BATCHES)),
+                TIMEOUT_MILLIS);
+        List<Placed> batches =
+                reply.body().path("rows").valueStream().map(Lister::placedOf).toList();
         return new Listing(reply.call(), batches, reply.call().succeeded() && batches.size() < PAGE_BATCHES);
     }
 
     private static Placed placedOf(JsonNode row) {
-        Batch batch = new Batch(row.get(0).asLong(), row.get(1).asInt(), row.get(2).asLong());
+        Batch batch =
+                new Batch(row.get(0).asLong(), row.get(1).asInt(), row.get(2).asLong());
         return new Placed(batch, row.get(3).asInt(), row.get(7).asLong(), Reader.digestAt(row, 4));
     }
 }

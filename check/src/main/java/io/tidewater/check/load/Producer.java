@@ -75,7 +75,9 @@ final class Producer {
         do {
             Batch batch = session.newBatch(number, nextSequence + sent.size());
             sent.add(write(batch, sent.isEmpty() ? Purpose.IN_ORDER : Purpose.PIPELINED, level, generation));
-        } while (sent.size() < count && sent.getLast().heard() && sent.getLast().call().succeeded());
+        } while (sent.size() < count
+                && sent.getLast().heard()
+                && sent.getLast().call().succeeded());
         return sent;
     }
 
@@ -110,7 +112,9 @@ final class Producer {
             backOff();
             return false;
         }
-        if (first.heard() && first.receipt() != null && (first.reaches(Level.REPLICATED) || survives(first.receipt()))) {
+        if (first.heard()
+                && first.receipt() != null
+                && (first.reaches(Level.REPLICATED) || survives(first.receipt()))) {
             return true;
         }
         while (random.nextInt(4) > 0) {

@@ -41,17 +41,19 @@ final class Reader {
             case 3, 4 -> session.watermarks.pick().ifPresent(cut -> read(node, source, null, cut, false));
             case 5 -> session.cuts.pick().ifPresent(cut -> read(node, source, null, cut, false));
             case 6 -> readTableWith(node, source == Source.TABLE ? Source.VIEW : source);
-            default -> anyReceipt().ifPresent(receipt -> {
-                String stage = Schema.STAGES.get(random.nextInt(Schema.STAGES.size()));
-                session.await(session.history.era(), node, receipt, stage);
-            });
+            default ->
+                anyReceipt().ifPresent(receipt -> {
+                    String stage = Schema.STAGES.get(random.nextInt(Schema.STAGES.size()));
+                    session.await(session.history.era(), node, receipt, stage);
+                });
         }
     }
 
     /** Returns whether the node answered. */
     boolean read(String node, Source source, @Nullable Receipt after, @Nullable Cut at, boolean staleOk) {
         Map<String, Object> arguments = new HashMap<>();
-        arguments.put("sql", Schema.digests(source, after == null ? 0 : after.batch().id()));
+        arguments.put(
+                "sql", Schema.digests(source, after == null ? 0 : after.batch().id()));
         arguments.put("stale_ok", staleOk);
         if (after != null) {
             arguments.put("after", List.of(after.token()));
@@ -85,7 +87,8 @@ final class Reader {
                 session.history.record(
                         new Read(reply.call(), other, null, cutOf(reply), false, Set.of(), digestsOf(reply, other)));
             }
-            return new Read(reply.call(), Source.TABLE, null, null, false, behindOf(reply), digestsOf(reply, Source.TABLE));
+            return new Read(
+                    reply.call(), Source.TABLE, null, null, false, behindOf(reply), digestsOf(reply, Source.TABLE));
         });
     }
 
@@ -105,7 +108,9 @@ final class Reader {
 
     private static Set<Integer> behindOf(Reply reply) {
         Set<Integer> behind = new TreeSet<>();
-        reply.body().path("behind").forEach(laggard -> behind.add(laggard.path("partition").asInt()));
+        reply.body()
+                .path("behind")
+                .forEach(laggard -> behind.add(laggard.path("partition").asInt()));
         return behind;
     }
 
@@ -120,6 +125,9 @@ final class Reader {
     }
 
     static Digest digestAt(JsonNode row, int column) {
-        return new Digest(row.get(column).asLong(), row.get(column + 1).asLong(), row.get(column + 2).asLong());
+        return new Digest(
+                row.get(column).asLong(),
+                row.get(column + 1).asLong(),
+                row.get(column + 2).asLong());
     }
 }

@@ -27,14 +27,13 @@ public final class Schema {
     /** Gives rows of the source's name, a partition and its {@link Digest}. Only {@link Source#KEY} uses the batch. */
     static String digests(Source source, long batchId) {
         String table = "SELECT '" + source + "', _partition, " + Digest.SQL + " FROM facts";
-        String rows =
-                switch (source) {
-                    case TABLE -> table;
-                    case VIEW -> "SELECT 'VIEW', part, sum(n), sum(total), max(last_position) FROM totals";
-                    case SEARCH -> table + " WHERE matches(note, '" + Batch.SEARCH + "')";
-                    case TIME -> table + " WHERE ts < TIMESTAMP '" + Batch.ORIGIN.toLocalDate() + " 00:00:00'";
-                    case KEY -> table + " WHERE batch = " + batchId;
-                };
+        String rows = switch (source) {
+            case TABLE -> table;
+            case VIEW -> "SELECT 'VIEW', part, sum(n), sum(total), max(last_position) FROM totals";
+            case SEARCH -> table + " WHERE matches(note, '" + Batch.SEARCH + "')";
+            case TIME -> table + " WHERE ts < TIMESTAMP '" + Batch.ORIGIN.toLocalDate() + " 00:00:00'";
+            case KEY -> table + " WHERE batch = " + batchId;
+        };
         return rows + " GROUP BY 2";
     }
 

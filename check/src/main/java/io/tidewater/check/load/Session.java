@@ -50,7 +50,11 @@ final class Session {
         Map<String, ?> arguments = Map.of("tokens", List.of(receipt.token()), "stage", stage);
         Call call = history.record(
                         era,
-                        () -> new Wait(http.post(node, "/v1/wait", arguments, TIMEOUT_MILLIS).call(), receipt, stage))
+                        () -> new Wait(
+                                http.post(node, "/v1/wait", arguments, TIMEOUT_MILLIS)
+                                        .call(),
+                                receipt,
+                                stage))
                 .call();
         if (call.failedWith(Call.POSITION_LOST)) {
             lostReceipts.add(receipt);

@@ -39,7 +39,8 @@ final class Watcher {
                     .toArray();
             stages.put(stage.getKey(), positions);
             if (stage.getKey().equals(offered) && stage.getValue().hasNonNull("token")) {
-                session.watermarks.add(new Cut(session.history.era(), stage.getValue().get("token").asText(), positions));
+                session.watermarks.add(new Cut(
+                        session.history.era(), stage.getValue().get("token").asText(), positions));
             }
         }
         return new Watermarks(reply.call(), stages);

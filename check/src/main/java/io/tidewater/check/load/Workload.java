@@ -39,7 +39,9 @@ public final class Workload {
 
     /** Half of the rate is shared evenly, and half by Zipf's law. */
     public void start(int producerCount, int writesPerSecond) {
-        double harmonic = IntStream.rangeClosed(1, producerCount).mapToDouble(rank -> 1.0 / rank).sum();
+        double harmonic = IntStream.rangeClosed(1, producerCount)
+                .mapToDouble(rank -> 1.0 / rank)
+                .sum();
         for (int number = 0; number < producerCount; number++) {
             double share = 0.5 / producerCount + 0.5 / (number + 1) / harmonic;
             Producer producer = new Producer(session, number, random.split());
@@ -107,7 +109,8 @@ public final class Workload {
                 } catch (History.EraEnded _) {
                     continue;
                 }
-                Pause.millis(Math.clamp((session.history.nowMicros() - startMicros) / 1_000, gapMillis, MAX_REST_MILLIS));
+                Pause.millis(
+                        Math.clamp((session.history.nowMicros() - startMicros) / 1_000, gapMillis, MAX_REST_MILLIS));
             }
         }));
     }

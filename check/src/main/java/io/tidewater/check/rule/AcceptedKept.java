@@ -18,10 +18,12 @@ final class AcceptedKept implements Rule {
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {
         while (!awaitingExcuse.isEmpty() && awaitingExcuse.getFirst().micros() + REPLICATION_MICROS < entry.micros()) {
-            violations.add("An accepted batch was lost with no abrupt fault: " + awaitingExcuse.removeFirst().toJson());
+            violations.add("An accepted batch was lost with no abrupt fault: "
+                    + awaitingExcuse.removeFirst().toJson());
         }
         switch (entry.event()) {
-            case Event.Fault fault when fault.abrupt() -> {
+            case Event.Fault fault
+            when fault.abrupt() -> {
                 awaitingExcuse.clear();
                 calmSinceMicros = Long.MAX_VALUE;
             }

@@ -20,12 +20,13 @@ final class AllSettled implements Rule {
     public void see(Entry entry, Ledger ledger, Violations violations) {
         switch (entry.event()) {
             // No answer can make a batch under a used sequence any less written than it is.
-            case Write write when write.reaches(Level.REPLICATED) || write.purpose() == Event.Purpose.IMPOSTOR ->
-                settle(write.batch());
-            case Write write when !write.call().addedNothing() && !settled.get(indexOf(write.batch())) ->
-                uncertain.add(write.batch());
+            case Write write
+            when write.reaches(Level.REPLICATED) || write.purpose() == Event.Purpose.IMPOSTOR -> settle(write.batch());
+            case Write write
+            when !write.call().addedNothing() && !settled.get(indexOf(write.batch())) -> uncertain.add(write.batch());
             case Status status when status.call().succeeded() -> settle(status.batch());
-            case Wait wait when wait.call().succeeded() && !wait.stage().equals(Level.ACCEPTED.text()) ->
+            case Wait wait
+            when wait.call().succeeded() && !wait.stage().equals(Level.ACCEPTED.text()) ->
                 settle(wait.receipt().batch());
             // After a restore a producer asks only for its next sequence, which settles all before it.
             case Event.AllDisksLost _ -> Set.copyOf(uncertain).forEach(this::settle);

@@ -15,7 +15,8 @@ record Claim(String stage, int partition, long position) {
     static List<Claim> in(Event event) {
         List<Claim> claims = new ArrayList<>();
         switch (event) {
-            case Write write when write.receipt() != null -> {
+            case Write write
+            when write.receipt() != null -> {
                 for (Level level : Level.values()) {
                     if (write.reaches(level)) {
                         claims.add(of(level.text(), write.receipt()));

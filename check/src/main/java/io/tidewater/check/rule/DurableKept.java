@@ -30,7 +30,8 @@ final class DurableKept implements Rule {
                 .forEach(batch -> violations.add("The restore lost the durable " + batch));
         durablePositions.forEach((partition, position) -> {
             if (!ledger.knows(partition, position)) {
-                violations.add("The restore lost the durable position %d of partition %d".formatted(position, partition));
+                violations.add(
+                        "The restore lost the durable position %d of partition %d".formatted(position, partition));
             }
         });
         mustSurvive.clear();

@@ -22,7 +22,8 @@ final class Ledger {
     /** A batch, with the digests of all that comes before it. */
     private record Line(Placed placed, Digest before, Digest markedBefore) {
         Digest upTo(long position, boolean markedOnly) {
-            return (markedOnly ? markedBefore : before).plus(placed.batch().digest(placed.first(), position, markedOnly));
+            return (markedOnly ? markedBefore : before)
+                    .plus(placed.batch().digest(placed.first(), position, markedOnly));
         }
     }
 
@@ -89,7 +90,9 @@ final class Ledger {
     @Nullable
     Placed at(int partition, long position) {
         var entry = logs.get(partition).floorEntry(position);
-        return entry != null && entry.getValue().placed().last() >= position ? entry.getValue().placed() : null;
+        return entry != null && entry.getValue().placed().last() >= position
+                ? entry.getValue().placed()
+                : null;
     }
 
     /** Whether a position is that of a row, or one that needs none: 0, or the start of an epoch. */

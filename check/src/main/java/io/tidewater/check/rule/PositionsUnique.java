@@ -18,7 +18,10 @@ final class PositionsUnique implements Rule {
     @Override
     public void beginEra(Ledger ledger, Violations violations) {
         for (Placed placed : ledger.batches()) {
-            take(placed.partition(), new Holder(placed.first(), placed.last(), placed.batch().id()), violations);
+            take(
+                    placed.partition(),
+                    new Holder(placed.first(), placed.last(), placed.batch().id()),
+                    violations);
         }
     }
 
@@ -26,7 +29,11 @@ final class PositionsUnique implements Rule {
     public void see(Entry entry, Ledger ledger, Violations violations) {
         if (entry.event() instanceof Write write && write.receipt() != null) {
             Receipt receipt = write.receipt();
-            take(receipt.partition(), new Holder(receipt.first(), receipt.position(), receipt.batch().id()), violations);
+            take(
+                    receipt.partition(),
+                    new Holder(
+                            receipt.first(), receipt.position(), receipt.batch().id()),
+                    violations);
         }
     }
 

@@ -33,8 +33,10 @@ final class ReadsFresh implements Rule {
     private void check(Read read, Ledger ledger, Violations violations) {
         for (int partition = 0; partition < ledger.partitions(); partition++) {
             long floor = replicated.before(read.call().startMicros(), partition);
-            long owed = ledger.upTo(partition, floor, read.source().isMarkedOnly()).last();
-            if (!read.behind().contains(partition) && read.digests().getOrDefault(partition, Digest.EMPTY).last() < owed) {
+            long owed =
+                    ledger.upTo(partition, floor, read.source().isMarkedOnly()).last();
+            if (!read.behind().contains(partition)
+                    && read.digests().getOrDefault(partition, Digest.EMPTY).last() < owed) {
                 violations.add("Partition %d had reached %d before the read began".formatted(partition, owed));
                 return;
             }

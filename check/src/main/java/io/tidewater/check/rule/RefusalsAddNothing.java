@@ -23,7 +23,8 @@ final class RefusalsAddNothing implements Rule {
     public void endEra(Ledger ledger, Violations violations) {
         if (allRecorded) {
             ledger.batches().stream()
-                    .filter(placed -> !mayBeWritten.get(Math.toIntExact(placed.batch().id())))
+                    .filter(placed ->
+                            !mayBeWritten.get(Math.toIntExact(placed.batch().id())))
                     .forEach(placed -> violations.add("Every request for this batch was refused: " + placed));
         }
     }

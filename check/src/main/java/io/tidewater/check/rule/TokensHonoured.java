@@ -17,7 +17,9 @@ final class TokensHonoured implements Rule {
 
     @Override
     public void beginEra(Ledger ledger, Violations violations) {
-        lost.stream().filter(ledger::holds).forEach(receipt -> violations.add("The restore revived the lost " + receipt));
+        lost.stream()
+                .filter(ledger::holds)
+                .forEach(receipt -> violations.add("The restore revived the lost " + receipt));
     }
 
     @Override
@@ -27,14 +29,17 @@ final class TokensHonoured implements Rule {
                 boolean needsRows = ledger.covers(entry) && !wait.stage().equals(Level.ACCEPTED.text());
                 check(wait.call(), wait.receipt(), needsRows, ledger, violations);
             }
-            case Read read when read.after() != null ->
-                check(read.call(), read.after(), ledger.covers(entry), ledger, violations);
-            case Read read when read.at() != null -> {
+            case Read read
+            when read.after() != null -> check(read.call(), read.after(), ledger.covers(entry), ledger, violations);
+            case Read read
+            when read.at() != null -> {
                 boolean whole = isWhole(read.at(), ledger);
                 if (read.call().succeeded() && !whole && ledger.covers(entry)) {
                     violations.add("A cut with lost rows was read");
                 }
-                if (read.call().failedWith(Call.POSITION_LOST) && whole && read.at().era() == ledger.era()) {
+                if (read.call().failedWith(Call.POSITION_LOST)
+                        && whole
+                        && read.at().era() == ledger.era()) {
                     violations.add("A cut was called lost although its rows are there");
                 }
             }

@@ -74,14 +74,16 @@ public final class Verdict {
     }
 
     private static String kindOf(Event.Exchange exchange) {
-        String kind = exchange.getClass().getSimpleName() + (exchange instanceof Event.Read read ? " " + read.source() : "");
+        String kind =
+                exchange.getClass().getSimpleName() + (exchange instanceof Event.Read read ? " " + read.source() : "");
         return kind.toLowerCase(Locale.ROOT);
     }
 
     private static String successOf(Event.Exchange exchange) {
         return switch (exchange) {
             case Event.Write write when write.duplicate() -> "duplicate";
-            case Event.Write write when write.reached() != null -> write.reached().text();
+            case Event.Write write
+            when write.reached() != null -> write.reached().text();
             case Event.Status status -> status.written() == null ? "not_written" : "written";
             case Event.Read read when !read.behind().isEmpty() -> "stale";
             default -> "ok";

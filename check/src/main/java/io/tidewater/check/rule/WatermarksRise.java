@@ -28,7 +28,9 @@ final class WatermarksRise implements Rule {
                 if (claim.position() < floor) {
                     violations.add("%s has gone back from %d".formatted(claim, floor));
                 }
-                if (claim.isReplicated() && ledger.covers(entry) && !ledger.knows(claim.partition(), claim.position())) {
+                if (claim.isReplicated()
+                        && ledger.covers(entry)
+                        && !ledger.knows(claim.partition(), claim.position())) {
                     violations.add(claim + " names a row that is not in the table");
                 }
             }
