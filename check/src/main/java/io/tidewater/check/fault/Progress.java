@@ -45,7 +45,10 @@ public final class Progress {
     }
 
     public boolean awaitServing() {
-        return await(RECOVERY_MILLIS, () -> onEveryNode(this::healthOf));
+        return await(RECOVERY_MILLIS, () -> {
+            testbed.nodes().forEach(this::reviveIfEnded);
+            return onEveryNode(this::healthOf);
+        });
     }
 
     /** While one node is out, another must come to read every partition. */
@@ -89,7 +92,7 @@ public final class Progress {
         return unless(workload.canRead(node, source), "a read of " + source + " on " + node);
     }
 
-    private Optional<String> healthOf(String node) {
+    private void reviveIfEnded(String node) {
         if (!testbed.isRunning(node)) {
             events.accept(new Event.Exited(node, testbed.tailOf(node)));
             // An operator's remedy for a node that will not run, so that the run can go on.
@@ -98,6 +101,9 @@ public final class Progress {
                 testbed.start(node);
             }
         }
+    }
+
+    private Optional<String> healthOf(String node) {
         Reply health = http.get(node, "/health", CALL_MILLIS);
         return failureOf(health)
                 .or(() -> unless(

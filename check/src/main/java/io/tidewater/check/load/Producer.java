@@ -232,7 +232,7 @@ final class Producer {
     }
 
     private long shortMillis() {
-        return 1 + random.nextInt(SHORT_TIMEOUT_MILLIS);
+        return 1 + random.nextLong(SHORT_TIMEOUT_MILLIS);
     }
 
     /** Often hardly at all, so that a retry or a status call races the attempt before it. */
