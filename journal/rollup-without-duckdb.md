@@ -1,0 +1,32 @@
+# Rolling up simple views without DuckDB
+
+**Problem.** In the `halyard` burst, head-ends send readings up to 14 days old. One node's step of 85,000 such rows has 78,000
+groups, so nothing shrinks until 15 s of steps are merged into 870,000 groups. Every row is grouped twice and ordered once.
+
+**How we knew.** A loop over `ViewKind.build` and `merge` with steps of the three shapes, counting the whole process's CPU. The
+machine was shared, at a load of 13 to 20 on 32 cores, and runs differed by up to a third.
+
+| CPU for each input row | Late rows: build | Late rows: merge | Sensors (40,000 rows, 220 groups) | Meters (9,600 rows in 1,200 batches) |
+|---|---|---|---|---|
+| DuckDB, 3 threads | 645 ns | 211 ns | 220 ns | 688 ns |
+| DuckDB, 1 thread | 440 ns | 144 ns | 150 ns | 653 ns |
+| The same without `ORDER BY` | 160 ns | | 135 ns | 562 ns |
+| Radix sort, adding results one value at a time | 214 ns | 129 ns | 30 ns | 49 ns |
+| Results in arrays, looping over each group's rows | 107 ns | 114 ns | 33 ns | 83 ns |
+| **Results in arrays, looping over rows in order** | 108 ns | 86 ns | not run again | not run again |
+
+At the burst's rates the second line comes to about 1.8 cores of a budget of 8, and the last to about 0.55.
+
+**Wrong guesses.** We expected DuckDB to cost about 100 ns a row and the first radix version about 50. In that version the sort
+was a tenth of the time; half went to fetching each group's rows and handing values to the column builder one by one. Looping
+over a group's rows still stalled on cache misses behind a branch that depends on the group's size. Reading rows in order and
+scattering into the groups is both simpler and faster.
+
+**Why a second implementation is acceptable.** `Rollup` is chosen by looking at the SQL that DuckDB would run, takes only shapes
+on a short list, and declines at run time if the keys do not pack into 63 bits or a sum could overflow. `ViewKindTest` compares
+both paths with the plain definition. It also saves a statement in every read, for the rows that no piece covers yet.
+
+**Only reasoned about.** Leaving steps unordered would save the sort, but then a read of the last 30 minutes would scan every
+late row of the last 30 s. Merging large steps in tiers before saving them would group each row twice more for no gain, so only
+small ones are. Storing sums in 8 bytes where they fit would cut a partial from 36 bytes to 24 or 28; in a full burst each node
+writes some 37 MB/s of short-lived pieces, going by a run at quarter scale.

@@ -1,0 +1,39 @@
+# Who owns a piece of a view or index
+
+**Problem.** A leader makes one piece for all its partitions in each step, or 2,000 partitions would mean 2,000 tiny
+aggregations ten times a second. Leadership then moves partition by partition, so a piece soon belongs to no leader. It must
+still be found after a failover, a restart or a restore, and no row may count twice.
+
+**Options.** The first three were only reasoned about.
+
+| Option | Why not |
+|---|---|
+| Keep the partition in each partial, so that a piece can be divided | A tenth of the meter rows come from another collector's meters: 1.8M rows a minute spread over 4M pairs of feeder and partition. The view would be about a thousand times larger than its 2,000 groups a minute |
+| Each node keeps and answers from its own pieces, with no shared record | After a move the old and new leaders overlap. The coordinator would learn that only from their answers, and would have to throw one away. A dead node's history would be computed again |
+| Every node updates one manifest by conditional PUT | Works for 3 nodes. With 300 saving every 15 s and 100 ms for a round, most attempts would lose |
+| **One manifest, with edits batched by the table's committer** | Chosen |
+
+It is the table's own design again: a boundary, shared immutable files below it, and leaders above it. One check, that a range
+starts at the boundary, refuses both overlaps and gaps. The coordinator hands out disjoint work, so answers cannot overlap.
+
+**What we nearly got wrong.** The first sketch saved a piece as soon as it was old enough. But pieces hold replicated rows, and
+a restore from the store loses those that are not durable. A saved piece would have kept them in the view for ever. Only pieces
+within the durable boundary are saved. The price is that a chain holds 15 to 30 s of pieces, which in a burst must lie on disk.
+
+**Reads had a stall of our own making.** A node that merges pieces drops the inputs from its cache. A coordinator with the older
+manifest then asked for them, and the node would fetch them back from the store in the middle of a query. Now a node that finds
+its share of a plan stale returns its manifest and reads nothing. We found this by reading the code after a run showed view reads
+with a p99 of 600 to 750 ms beside key lookups at 110 to 180 ms; the machine was too busy to prove that it was the cause.
+
+**Measured** on three nodes with 30M rows, on a shared machine at a load of about 60 on 32 cores:
+
+| | |
+|---|---|
+| Lag at 600,000 rows/s, p99 | 123 ms for views, 103 ms for the index |
+| Backfill of a latest-reading view over 21M rows | About 7 s |
+| After losing every disk | All stages current, with 4 KB of pieces made on the node that was checked |
+| `stale_ok` view reads with one node frozen | 1.1 s for the first, then 15 to 24 ms, against 17 ms before |
+
+**What it costs.** A node that loses a partition, or a race to save, makes up to 30 s of its chain again. Each writer merges only
+its own pieces, so a group is stored once for each node, and the manifest grows with the number of nodes. It has not been run
+beyond three.
