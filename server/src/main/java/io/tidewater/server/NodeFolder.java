@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 
 /** A node's folder, locked against a second process and marked with the node's ID, since its logs are that node's votes. */
 record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
@@ -38,12 +39,21 @@ record NodeFolder(Path path, FileChannel lock) implements AutoCloseable {
         }
         ByteBuffer content = ByteBuffer.allocate(256);
         file.read(content, 0);
-        String owner = new String(content.array(), 0, content.position(), UTF_8).trim();
-        if (owner.isEmpty()) {
-            file.write(UTF_8.encode(nodeId + "\n"), 0);
+        String found = new String(content.array(), 0, content.position(), UTF_8);
+        String owner = found.lines().findFirst().orElse("");
+        // A damaged mark names nobody, and must not keep the folder's own node from starting.
+        if (!found.equals(markOf(owner))) {
+            file.truncate(0).write(UTF_8.encode(markOf(nodeId)), 0);
         } else if (!owner.equals(nodeId)) {
             throw new IllegalArgumentException("%s holds the state of node %s, not %s".formatted(path, owner, nodeId));
         }
+    }
+
+    /** The node's ID and, on a second line, its checksum. */
+    private static String markOf(String nodeId) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(nodeId.getBytes(UTF_8));
+        return "%s\n%08x\n".formatted(nodeId, checksum.getValue());
     }
 
     @Override
