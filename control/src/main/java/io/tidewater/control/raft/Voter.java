@@ -102,8 +102,7 @@ public final class Voter implements AutoCloseable {
 
     /** The future completes once this voter has asked the others for their answers, or has failed to start. */
     public CompletableFuture<Void> start() {
-        peers.serve(
-                STANDING, (_, _) -> CompletableFuture.completedFuture(running().standing()));
+        peers.serve(STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
         peers.serve(PeersRpc.RAFT, this::receive);
         peers.onDisconnect(nodeId -> {
             if (nodeId.equals(leader())) {
@@ -195,6 +194,15 @@ public final class Voter implements AutoCloseable {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Voter %s is not running".formatted(self));
         }
         return current;
+    }
+
+    private Standing standing() {
+        RaftMember current = running();
+        try {
+            return current.standing();
+        } catch (IllegalStateException | IllegalArgumentException e) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Voter %s is closing its log".formatted(self), e);
+        }
     }
 
     private CompletableFuture<PeersRpc.Envelope> receive(PeersRpc.Envelope message, String from) {

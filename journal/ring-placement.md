@@ -1,0 +1,29 @@
+# Replica sets are windows on a stored ring
+
+**Problem.** The log keeps a stream and pings for each replica peer, so peers must be few at any size. Replicas must
+span zones, and one node's arrival or loss must not move the rest of the cluster.
+
+**Options.** Only the last was built; the others were reasoned about.
+
+| Option | Why not |
+|---|---|
+| The least loaded three nodes for each partition | With 2,000 partitions on 24 nodes, every node is a peer of every other |
+| A ring by hash of the ID, skipping equal zones | Runs of one zone make the next node follow for all of them |
+| A ring computed from the member list, zones interleaved | Removing one node shifts its whole zone against the others, which changes many windows |
+| The same ring, stored and edited in place | Chosen |
+
+One balancer moves partitions toward their windows, so re-replication, draining, growth and handing leaderships back are
+the same code. It keeps no plan between rounds, and a new leader just carries on.
+
+**Simulated**, with three zones and tables of 2,000, 256 and 16 partitions:
+
+| | 10 nodes | 100 | 1,000 |
+|---|---|---|---|
+| Most replica peers of any node, when created | 5 | 5 | 5 |
+| The same after one node is replaced | 7 | 6 | 6 |
+| Changes for that replacement | 33 | 12 | 6 |
+
+Growing from 12 to 24 nodes was even after about 10 s, with logs that catch up at once. Real logs will take longer.
+
+**The price.** A dead node's leaderships fall on its two successors until it returns or is replaced. Shares are by count,
+not by traffic: producers are hashed to partitions, which evens out many, but one very heavy producer is not offset.
