@@ -36,7 +36,13 @@ class DifferentialSqlTest {
     private static final long FIRST_SEED = Long.getLong("tidewater.seed", 1);
     private static final int MAX_REPORTED = 20;
     private static final List<String> STRATEGIES = List.of(
-            "partial aggregate", "broadcast join", "top-N", "filtered rows", "partial rows of view", "prunes by");
+            "partial aggregate",
+            "broadcast join",
+            "top-N",
+            "filtered rows",
+            "partial rows of view",
+            "prunes by",
+            "rolls its rows up");
 
     private static InProcessCluster cluster;
     private static TidewaterClient client;
@@ -63,9 +69,9 @@ class DifferentialSqlTest {
 
     @Test
     void theRowsLieInBothTiersAndOnSeveralNodes() {
-        assertThat(explain(GeneratedQuery.of("ANALYZE SELECT g, sum(n) FROM facts GROUP BY g")))
-                .containsPattern("hot tier: [2-9] fragments")
-                .containsPattern("cold tier: [1-9]\\d* fragments, [1-9]\\d* files");
+        assertThat(explain(GeneratedQuery.of("ANALYZE SELECT g, sum(2 * n) FROM facts GROUP BY g")))
+                .containsPattern("hot tier: 250 rows.* [2-9] runs")
+                .containsPattern("cold tier: \\d+ files, 750 rows.* [2-9] runs");
     }
 
     @Test

@@ -266,7 +266,7 @@ class SqlStatementsTest {
         String wrapped = "WITH mine AS (SELECT * FROM timed) SELECT sum(wh) FROM mine WHERE id = $1 AND ts < $2";
         assertThat(rows(wrapped, id, "2021-01-01T00:00:00Z")).isEqualTo("[[1]]");
         assertThat(rows("EXPLAIN " + wrapped, id, "2021-01-01T00:00:00Z"))
-                .contains("prunes by: id in (" + id + ")", "prunes by: ts <= 2021-01-01T00:00:00Z");
+                .contains("prunes by: id in (" + id + ")", "prunes by: ts <= 2020-12-31T23:59:59.999999Z");
     }
 
     @Test

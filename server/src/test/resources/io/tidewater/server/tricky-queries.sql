@@ -117,3 +117,16 @@ SELECT * FROM (SELECT k AS g, g AS k FROM facts) WHERE k = 3 AND g = 4
 SELECT * FROM (SELECT * REPLACE (g AS k) FROM facts) WHERE k = 3 AND id < 40
 SELECT * FROM (SELECT f.id, d.g FROM facts f LEFT JOIN dims d USING (g)) WHERE g IS NULL
 WITH few AS (SELECT * FROM facts) SELECT id, (SELECT count(*) FROM few) AS everyone FROM few WHERE k = 3
+
+-- Bounds that decide the answer when a scan rolls its rows up by itself.
+SELECT count(*) FROM facts WHERE ts BETWEEN '2026-03-27T10:00:00+02:00' AND TIMESTAMPTZ '2026-03-28 00:00:00+00'
+SELECT count(*) FROM facts WHERE ts > '2026-03-27T10:00:00+02:00' AND tz < '2026-03-28T10:00:00-03:00'
+SELECT count(*) FROM facts WHERE ts >= '2026-03-27T10:00:00.000000999Z' AND ts < '2026-03-27T10:10:00.000000999Z'
+SELECT d, count(*) FROM facts WHERE d >= TIMESTAMP '2026-03-27 00:00:01' AND d < TIMESTAMP '2026-03-29 12:00:00' GROUP BY d
+SELECT d, count(*) FROM facts WHERE d > '2026-03-27 12:00:00' AND d < DATE '2026-03-30' GROUP BY d
+SELECT count(*) FROM facts WHERE big > 9223372036854775807
+SELECT count(*) FROM facts WHERE big > 9223372036854775805 AND n > -5000000000 AND n < '3'
+SELECT count(*), sum(m) FROM facts WHERE g BETWEEN 5 AND 2
+SELECT count(*), sum(r), sum(ok), max(ok), min(m) FROM facts WHERE s IN ('', 'é') AND k > 1 AND k > 5
+SELECT ok, count(b) FROM facts WHERE u = 'CCCCCCCC-cccc-cccc-ffff-ffffffffffff' GROUP BY ok
+SELECT date_trunc('hour', ts) AS hour, count(*) FROM events WHERE ts < '1970-01-01' GROUP BY hour

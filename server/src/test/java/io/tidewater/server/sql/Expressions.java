@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Draws well-typed expressions that cannot fail on any row, so that the order of evaluation cannot matter. */
 final class Expressions {
@@ -40,6 +42,38 @@ final class Expressions {
         List<Value> both = new ArrayList<>(columns);
         both.addAll(other.columns);
         return new Expressions(random, parameters, both);
+    }
+
+    /** A GROUP BY of bare columns under conditions on bare columns, which a scan can compute by itself. */
+    String plainGrouping(String from) {
+        List<String> items = new ArrayList<>();
+        for (int key = random.nextInt(3); key > 0; key--) {
+            Value value = wholeColumn();
+            items.add(
+                    value.type() == Family.TIME
+                            ? "date_trunc('%s', %s)"
+                                    .formatted(pick(List.of("second", "minute", "hour", "day")), value.sql())
+                            : value.sql());
+        }
+        for (int measure = random.nextInt(1, 4); measure > 0; measure--) {
+            Value value = column();
+            items.add(pick(isNumber(value)
+                            ? List.of("sum(%s)", "avg(%s)", "min(%s)", "max(%s)")
+                            : List.of("count(%s)", "max(%s)", "count(*)"))
+                    .formatted(value.sql()));
+        }
+        String where = Stream.generate(() -> comparison(random.nextInt(4) == 0 ? column() : wholeColumn()))
+                .limit(random.nextInt(3))
+                .collect(Collectors.joining(" AND "));
+        return "SELECT %s FROM %s%s GROUP BY ALL"
+                .formatted(String.join(", ", items), from, where.isEmpty() ? "" : " WHERE " + where);
+    }
+
+    private Value wholeColumn() {
+        return pick(columns.stream()
+                .filter(column ->
+                        List.of(Family.WHOLE, Family.TIME, Family.DATE).contains(column.type()))
+                .toList());
     }
 
     Value column() {
@@ -135,7 +169,10 @@ final class Expressions {
     }
 
     private String comparison() {
-        Value value = random.nextInt(3) == 0 ? value() : column();
+        return comparison(random.nextInt(3) == 0 ? value() : column());
+    }
+
+    private String comparison(Value value) {
         String sql = value.sql();
         Family type = value.type();
         if (type == Family.OPAQUE || random.nextInt(12) == 0) {

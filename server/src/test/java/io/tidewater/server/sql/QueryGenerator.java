@@ -59,6 +59,10 @@ public final class QueryGenerator {
             case 0 -> withCte();
             case 1 -> setOperation();
             case 2 -> windows(table());
+            case 3, 4 -> {
+                From from = table();
+                yield new Block(from.columns().plainGrouping(from.sql()), List.of(), false);
+            }
             default -> block(from(), false);
         };
         boolean asParameters = random.nextBoolean();

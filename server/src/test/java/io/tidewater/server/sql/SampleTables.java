@@ -133,7 +133,11 @@ public final class SampleTables {
 
     private Object[] event(int id) {
         return new Object[] {
-            (long) id, (long) random.nextInt(40), START.plusMinutes(25L * id), random.nextInt(10), word()
+            (long) id,
+            (long) random.nextInt(40),
+            id % 40 == 7 ? START.minusYears(60).plusSeconds(id) : START.plusMinutes(25L * id),
+            random.nextInt(10),
+            word()
         };
     }
 

@@ -87,11 +87,18 @@ final class BlockPlanner {
             broadcast.add(filteredScan(table, table(table), List.of(), Query.Limit.NONE));
             return new Relation.Table(List.of(broadcast.getLast().input()), table.alias());
         });
+        boolean isAllConditions = broadcast.isEmpty()
+                && where == null
+                && conditions.size() == filters.of(driver).size();
         Read.Fragment fragment = new Read.Fragment(
                 Read.Work.PARTIAL_AGGREGATE,
                 context.binder().print(aggregation.partials().fromRows(from, where)),
                 Results.columnsOf(aggregation.partials().columns()),
-                List.copyOf(broadcast));
+                List.copyOf(broadcast),
+                isAllConditions
+                        ? Rollups.of(aggregation.partials(), name -> field(source, name))
+                                .orElse(null)
+                        : null);
         return aggregation.finish(
                 add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
     }
@@ -206,7 +213,8 @@ final class BlockPlanner {
                 work,
                 context.binder().print(new Query(List.of(), rows, keys, limit)),
                 Results.columnsOf(sent),
-                List.of());
+                List.of(),
+                null);
         List<Column> fields = new ArrayList<>(sent);
         scanned(table, source).stream().filter(field -> !sent.contains(field)).forEach(fields::add);
         return new Read.Scan(input(table), source.definition(), fields, conditions(table, source), fragment);

@@ -15,12 +15,15 @@ import java.util.function.Function;
 public final class Conditions {
     private static final Set<String> TRUNCATING = Set.of("date_trunc", "datetrunc", "time_bucket");
 
-    /** What every wanted row meets. The values name no column, but may hold parameters. */
+    /** One whole condition, as it was written. The values name no column, but may hold parameters. */
     public record Condition(Column column, Kind kind, List<Expr> values) {}
 
     public enum Kind {
         AT_LEAST,
+        ABOVE,
         AT_MOST,
+        BELOW,
+        BETWEEN,
         ONE_OF
     }
 
@@ -44,7 +47,9 @@ public final class Conditions {
 
     static boolean hasStartTime(List<Condition> conditions, TableDefinition table) {
         return conditions.stream()
-                .anyMatch(found -> found.column().fieldId() == table.timeFieldId() && found.kind() != Kind.AT_MOST);
+                .anyMatch(found -> found.column().fieldId() == table.timeFieldId()
+                        && found.kind() != Kind.AT_MOST
+                        && found.kind() != Kind.BELOW);
     }
 
     /** The column, if the expression rounds one down in time. */
@@ -69,13 +74,12 @@ public final class Conditions {
         }
         switch (operator) {
             case EQUAL -> compare(operands, Kind.ONE_OF, Kind.ONE_OF);
-            case GREATER, AT_LEAST -> compare(operands, Kind.AT_LEAST, Kind.AT_MOST);
-            case LESS, AT_MOST -> compare(operands, Kind.AT_MOST, Kind.AT_LEAST);
+            case GREATER -> compare(operands, Kind.ABOVE, Kind.BELOW);
+            case LESS -> compare(operands, Kind.BELOW, Kind.ABOVE);
+            case AT_LEAST -> compare(operands, Kind.AT_LEAST, Kind.AT_MOST);
+            case AT_MOST -> compare(operands, Kind.AT_MOST, Kind.AT_LEAST);
             case IN -> add(operands.getFirst(), Kind.ONE_OF, operands.subList(1, operands.size()));
-            case BETWEEN -> {
-                add(operands.getFirst(), Kind.AT_LEAST, List.of(operands.get(1)));
-                add(operands.getFirst(), Kind.AT_MOST, List.of(operands.get(2)));
-            }
+            case BETWEEN -> add(operands.getFirst(), Kind.BETWEEN, operands.subList(1, 3));
             case OR -> alternatives(operands);
             default -> {}
         }

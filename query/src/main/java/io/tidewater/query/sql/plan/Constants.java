@@ -24,8 +24,9 @@ import java.util.regex.Pattern;
 public final class Constants {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     private static final Pattern ISO_TIME = Pattern.compile(
-            "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?)(?:Z|\\+00(?::00)?)?)?");
+            "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)(?:Z|\\+00(?::00)?)?)?");
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d{1,18}");
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,6}) (millisecond|second|minute|hour|day)s?");
     private static final Map<String, ChronoUnit> UNITS = Map.of(
             "to_milliseconds", ChronoUnit.MILLIS,
@@ -43,7 +44,8 @@ public final class Constants {
             case Expr.Literal(Expr.Literal.Kind kind, String text)
             when kind == Expr.Literal.Kind.STRING -> Optional.of(text);
             case Expr.Literal(Expr.Literal.Kind kind, String text)
-            when kind == Expr.Literal.Kind.INTEGER && text.matches("-?\\d{1,18}") -> Optional.of(Long.parseLong(text));
+            when kind == Expr.Literal.Kind.INTEGER && WHOLE_NUMBER.matcher(text).matches() ->
+                Optional.of(Long.parseLong(text));
             case Expr.Cast cast
             when !cast.orNull() -> evaluate(cast.value(), arguments).flatMap(value -> cast(value, cast.type()));
             case Expr.Call call
@@ -70,6 +72,14 @@ public final class Constants {
         } catch (ArithmeticException _) {
             return Optional.empty();
         }
+    }
+
+    /** Whether {@link #asFilterValue} rounds this value. */
+    public static boolean isRounded(Object value, ColumnType type) {
+        return type.equals(ColumnType.DATE)
+                && instant(value)
+                        .filter(time -> micros(time) % MICROS_PER_DAY != 0)
+                        .isPresent();
     }
 
     private static Optional<Object> cast(Object value, String sqlType) {
@@ -127,6 +137,7 @@ public final class Constants {
     private static Optional<Long> whole(Object value) {
         return switch (value) {
             case Integer _, Long _ -> Optional.of(((Number) value).longValue());
+            case String text when WHOLE_NUMBER.matcher(text).matches() -> Optional.of(Long.parseLong(text));
             case BigDecimal number when number.scale() == 0 -> Optional.of(number.longValueExact());
             default -> Optional.empty();
         };

@@ -123,6 +123,11 @@ final class Partials {
         return keys.get(index).overRows();
     }
 
+    /** What each key and then each state is computed as. */
+    List<Expr> overRows() {
+        return slots().stream().map(Slot::overRows).toList();
+    }
+
     /** Field IDs count from {@link Column#FIRST_USER_FIELD_ID}. */
     List<Column> columns() {
         List<Slot> slots = slots();

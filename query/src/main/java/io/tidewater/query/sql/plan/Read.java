@@ -3,6 +3,7 @@ package io.tidewater.query.sql.plan;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Results;
+import io.tidewater.query.parquet.Rollup;
 import io.tidewater.query.sql.plan.Conditions.Condition;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.spi.table.IndexDefinition;
@@ -55,8 +56,14 @@ public sealed interface Read {
      * What a scan runs where the rows are.
      *
      * @param broadcast small tables that it joins with
+     * @param rollup the same as the SQL, if the scan's conditions all turn into exact filters
      */
-    record Fragment(Work work, String sql, List<ResultColumn> columns, List<Scan> broadcast) {
+    record Fragment(
+            Work work,
+            String sql,
+            List<ResultColumn> columns,
+            List<Scan> broadcast,
+            @Nullable Rollup rollup) {
         /** The name by which its SQL reads the scanned rows. */
         public static final String ROWS = "scanned";
     }

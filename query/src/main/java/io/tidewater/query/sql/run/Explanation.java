@@ -47,13 +47,17 @@ final class Explanation {
         if (!fields.isEmpty()) {
             lines.add(inner + "columns: " + fields.stream().map(Column::name).collect(Collectors.joining(", ")));
         }
-        for (ColumnFilter filter : inputs.filters(read)) {
+        Pruning.Result pruned = inputs.filters(read);
+        for (ColumnFilter filter : pruned.filters()) {
             fields.stream()
                     .filter(field -> field.fieldId() == filter.fieldId())
                     .forEach(field -> lines.add(inner + "prunes by: " + condition(field, filter)));
         }
         if (read instanceof Read.Scan scan && scan.fragment() != null) {
             lines.add(inner + "each fragment runs: " + scan.fragment().sql());
+            if (pruned.exact() && scan.fragment().rollup() != null) {
+                lines.add(inner + "or rolls its rows up directly");
+            }
         }
         MeteredStream stream = inputs.opened(read);
         if (stream != null) {
@@ -68,17 +72,17 @@ final class Explanation {
         ScanStatistics.Tier cold = statistics.cold();
         lines.add(indent + "planning: %s, %d replans".formatted(millis(statistics.planMicros()), statistics.replans()));
         lines.add(indent
-                + "hot tier: %d fragments, %d rows, %d bytes, %s"
-                        .formatted(hot.fragments(), hot.rows(), hot.bytes(), millis(hot.micros())));
+                + "hot tier: %d rows, %d bytes, %s, %d runs of DuckDB"
+                        .formatted(hot.rows(), hot.bytes(), millis(hot.micros()), hot.fragments()));
         lines.add(indent
-                + "cold tier: %d fragments, %d files, %d rows, %d bytes (%d fetched), %s"
+                + "cold tier: %d files, %d rows, %d bytes (%d fetched), %s, %d runs of DuckDB"
                         .formatted(
-                                cold.fragments(),
                                 cold.files(),
                                 cold.rows(),
                                 cold.bytes(),
                                 cold.fetchedBytes(),
-                                millis(cold.micros())));
+                                millis(cold.micros()),
+                                cold.fragments()));
     }
 
     private static String title(Read read) {
@@ -107,6 +111,10 @@ final class Explanation {
     }
 
     private static String condition(Column column, ColumnFilter filter) {
+        if (filter.lower() != null && filter.upper() != null) {
+            return "%s between %s and %s"
+                    .formatted(column.name(), show(filter.lower(), column), show(filter.upper(), column));
+        }
         if (filter.lower() != null) {
             return column.name() + " >= " + show(filter.lower(), column);
         }

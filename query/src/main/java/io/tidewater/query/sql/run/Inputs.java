@@ -123,7 +123,7 @@ final class Inputs {
                 : Stream.empty();
     }
 
-    List<ColumnFilter> filters(Read read) {
+    Pruning.Result filters(Read read) {
         return pruning.filters(
                 switch (read) {
                     case Read.Scan scan -> scan.conditions();
@@ -152,9 +152,9 @@ final class Inputs {
 
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
     private Supplier<BatchStream> opener(Read read) {
-        List<ColumnFilter> filters = filters(read);
+        Pruning.Result pruned = filters(read);
         return () -> {
-            MeteredStream stream = new MeteredStream(read.columns(), open(read, filters));
+            MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned));
             if (opened.put(read.input(), stream) == null) {
                 query.hold(
                         read.input(),
@@ -164,9 +164,10 @@ final class Inputs {
         };
     }
 
-    private BatchStream open(Read read, List<ColumnFilter> filters) {
+    private BatchStream open(Read read, Pruning.Result pruned) {
+        List<ColumnFilter> filters = pruned.filters();
         return switch (read) {
-            case Read.Scan scan -> scan(scan, filters);
+            case Read.Scan scan -> scan(scan, pruned);
             case Read.Search search -> search(search, filters);
             case Read.View(String _, var view, var _) ->
                 readers.views()
@@ -183,16 +184,19 @@ final class Inputs {
         };
     }
 
-    private Scans.Result scan(Read.Scan scan, List<ColumnFilter> filters) {
+    private Scans.Result scan(Read.Scan scan, Pruning.Result pruned) {
         ScanRequest.Fragment fragment = null;
         if (scan.fragment() != null) {
             Map<String, Input> joined = new HashMap<>();
             broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
             fragment = new ScanRequest.Fragment(
-                    Read.Fragment.ROWS, new Statement(scan.fragment().sql(), arguments.values(), joined));
+                    Read.Fragment.ROWS,
+                    new Statement(scan.fragment().sql(), arguments.values(), joined),
+                    pruned.exact() ? scan.fragment().rollup() : null);
         }
         Cut cut = snapshot.cut(scan.table().id());
-        return readers.scans().scan(new ScanRequest(cut, null, scan.fields(), filters, fragment), query.deadline());
+        return readers.scans()
+                .scan(new ScanRequest(cut, null, scan.fields(), pruned.filters(), fragment), query.deadline());
     }
 
     /** A search for NULL matches nothing. */

@@ -30,6 +30,9 @@ final class Pruning {
     /** A longer list is worked out only if Java can do so alone. */
     private static final int MAX_ENGINE_VALUES = 500;
 
+    /** If {@code exact}, the filters pass just the rows that meet the conditions. */
+    record Result(List<ColumnFilter> filters, boolean exact) {}
+
     private final Engine engine;
     private final Arguments arguments;
     private final Deadline deadline;
@@ -40,20 +43,38 @@ final class Pruning {
         this.deadline = deadline;
     }
 
-    List<ColumnFilter> filters(List<Condition> conditions) {
+    Result filters(List<Condition> conditions) {
         List<ColumnFilter> filters = new ArrayList<>();
+        boolean exact = true;
         for (Condition condition : conditions) {
-            int fieldId = condition.column().fieldId();
-            inJava(condition)
-                    .or(() -> inEngine(condition))
-                    .map(values -> switch (condition.kind()) {
-                        case AT_LEAST -> new ColumnFilter(fieldId, values.getFirst(), null, List.of());
-                        case AT_MOST -> new ColumnFilter(fieldId, null, values.getFirst(), List.of());
-                        case ONE_OF -> new ColumnFilter(fieldId, null, null, values);
-                    })
-                    .ifPresent(filters::add);
+            ColumnType type = condition.column().type();
+            List<Object> values =
+                    inJava(condition).or(() -> inEngine(condition)).orElse(List.of());
+            boolean isExact = !values.isEmpty() && values.stream().noneMatch(value -> Constants.isRounded(value, type));
+            if (!values.isEmpty()) {
+                List<Object> bounds = values.stream()
+                        .map(value -> Constants.asFilterValue(value, type).orElseThrow())
+                        .toList();
+                isExact &= !bounds.contains(Long.MAX_VALUE) && !bounds.contains(Long.MIN_VALUE);
+                filters.add(filter(condition, bounds, isExact ? 1 : 0));
+            }
+            exact &= isExact;
         }
-        return filters;
+        return new Result(filters, exact);
+    }
+
+    /** A strict bound moves inward by {@code step}. */
+    private static ColumnFilter filter(Condition condition, List<Object> values, int step) {
+        int fieldId = condition.column().fieldId();
+        Object first = values.getFirst();
+        return switch (condition.kind()) {
+            case AT_LEAST -> new ColumnFilter(fieldId, first, null, List.of());
+            case ABOVE -> new ColumnFilter(fieldId, (Long) first + step, null, List.of());
+            case AT_MOST -> new ColumnFilter(fieldId, null, first, List.of());
+            case BELOW -> new ColumnFilter(fieldId, null, (Long) first - step, List.of());
+            case BETWEEN -> new ColumnFilter(fieldId, first, values.getLast(), List.of());
+            case ONE_OF -> new ColumnFilter(fieldId, null, null, values);
+        };
     }
 
     /** What filters on a view's keys say about its table's rows. */
@@ -74,14 +95,14 @@ final class Pruning {
     }
 
     private Optional<List<Object>> inJava(Condition condition) {
-        return all(condition.values().stream()
-                .map(value -> Constants.evaluate(value, arguments)
-                        .flatMap(found -> Constants.asFilterValue(
-                                found, condition.column().type())))
-                .toList());
+        return all(
+                condition.values().stream()
+                        .map(value -> Constants.evaluate(value, arguments))
+                        .toList(),
+                condition.column().type());
     }
 
-    /** DuckDB reads a string as the column's type, and any other value keeps its own. */
+    /** A lone string is read as the column's type. One among several values takes the type that they all share. */
     private Optional<List<Object>> inEngine(Condition condition) {
         if (condition.values().size() > MAX_ENGINE_VALUES) {
             return Optional.empty();
@@ -102,11 +123,10 @@ final class Pruning {
             for (int index = 0; index < items.size(); index += 2) {
                 int own = index;
                 values.add(types.get(own)
-                        .map(found -> row.column(found.equals(ColumnType.TEXT) ? own + 1 : own)
-                                .valueAt(0))
-                        .flatMap(found -> Constants.asFilterValue(found, type)));
+                        .map(found -> row.column(found.equals(ColumnType.TEXT) && items.size() == 2 ? 1 : own)
+                                .valueAt(0)));
             }
-            return all(values);
+            return all(values, type);
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.INVALID_SQL) {
                 throw e;
@@ -116,8 +136,10 @@ final class Pruning {
         }
     }
 
-    private static Optional<List<Object>> all(List<Optional<Object>> values) {
-        return values.stream().allMatch(Optional::isPresent)
+    private static Optional<List<Object>> all(List<Optional<Object>> values, ColumnType type) {
+        return values.stream()
+                        .allMatch(value -> value.flatMap(found -> Constants.asFilterValue(found, type))
+                                .isPresent())
                 ? Optional.of(values.stream().map(Optional::orElseThrow).toList())
                 : Optional.empty();
     }

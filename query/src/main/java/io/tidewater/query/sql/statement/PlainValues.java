@@ -97,6 +97,7 @@ public final class PlainValues {
         parsed.ifPresent(found -> {
             switch (type.kind()) {
                 case UUID -> column.add(UUID.fromString((String) found));
+                case INTEGER, BIGINT -> column.add(found);
                 case DATE -> column.addInt(Math.toIntExact((Long) found));
                 default -> column.addLong((Long) found);
             }
