@@ -18,6 +18,7 @@ final class Groups {
     /** For each selected row, its group. */
     private int[] groupOf = new int[0];
 
+    private int[] rowCounts = new int[0];
     private long rowCount;
 
     Groups(Rollup rollup) {
@@ -31,16 +32,25 @@ final class Groups {
         Arrays.fill(groupOf, 0, count, 0);
         for (int key = 0; key < levels.size(); key++) {
             Rollup.Key by = rollup.keys().get(key);
-            levels.get(key).refine(columns.load(by.column()), by.step(), rows, groupOf, count);
+            Values column = columns.load(by.column());
+            if (key > 0 || !levels.get(key).startDensely(column, by.step(), rows, groupOf, count)) {
+                levels.get(key).refine(column, by.step(), rows, groupOf, count);
+            }
         }
         rowCount += count;
+        countRows(count);
         for (State state : states) {
             state.reserve(size());
-            if (state.measure.countsRows()) {
-                state.countAll(groupOf, count);
-            } else {
+            if (!state.measure.countsRows()) {
                 state.add(columns.load(state.measure.column()), rows, groupOf, count);
             }
+        }
+    }
+
+    private void countRows(int count) {
+        rowCounts = rowCounts.length < size() ? Arrays.copyOf(rowCounts, 2 * size()) : rowCounts;
+        for (int index = 0; index < count; index++) {
+            rowCounts[groupOf[index]]++;
         }
     }
 
@@ -55,8 +65,9 @@ final class Groups {
                 entry = levels.get(key).write(entry, rollup.keys().get(key).step(), out.column(key));
             }
             for (int index = 0; index < states.size(); index++) {
-                states.get(index).take(group, out.column(levels.size() + index));
+                states.get(index).take(group, rowCounts[group], out.column(levels.size() + index));
             }
+            rowCounts[group] = 0;
             afterRow.run();
         }
         levels.forEach(Level::clear);
@@ -77,6 +88,10 @@ final class Groups {
 
     /** Numbers the pairs of a group by the earlier keys and a value of one more key. */
     private static final class Level {
+        private static final double MAX_EXACT_SPAN = 1L << 46;
+        /** Up to here, a double is within a few hundred of the whole number that it stands for. */
+        private static final double MAX_DENSE_VALUE = 1L << 60;
+
         /** An entry's number plus one, or 0. At most a quarter are taken. */
         private int[] slots = new int[1024];
 
@@ -85,6 +100,33 @@ final class Groups {
         private int[] parents = new int[256];
 
         private int size;
+
+        /** Like {@link #refine} for a first key whose values lie close together, with no division or hash for each row. */
+        boolean startDensely(Values column, long step, int[] rows, int[] groupOf, int count) {
+            long[] values = column.words;
+            if (column.hasNulls
+                    || !(Extent.of(column, values, 0, column.size)
+                            instanceof Extent.Numbers(long least, long greatest))) {
+                return false;
+            }
+            long first = Math.floorDiv(least, step);
+            double span = (double) greatest - (double) least + step;
+            if (span > Math.min((double) step * count, MAX_EXACT_SPAN) || Math.abs((double) least) > MAX_DENSE_VALUE) {
+                return false;
+            }
+            int[] entries = new int[(int) (Math.floorDiv(greatest, step) - first) + 1];
+            long base = first * step;
+            double perStep = 1.0 / step;
+            for (int index = 0; index < count; index++) {
+                // The half keeps the product clear of whole numbers, by far more than its rounding error.
+                int bucket = (int) ((values[rows[index]] - base + 0.5) * perStep);
+                if (entries[bucket] == 0) {
+                    entries[bucket] = entryOf(0, first + bucket) + 1;
+                }
+                groupOf[index] = entries[bucket] - 1;
+            }
+            return true;
+        }
 
         void refine(Values column, long step, int[] rows, int[] groupOf, int count) {
             long[] values = column.words;
@@ -154,7 +196,9 @@ final class Groups {
     /** One measure of every group. A sum of whole numbers is kept as the sums of their upper and lower 32 bits. */
     private static final class State {
         private final Rollup.Measure measure;
+        /** Of values for MIN and MAX, and of nulls for the others. */
         private long[] counts = new long[0];
+
         private long[] lows = new long[0];
         private long[] highs = new long[0];
         private double[] reals = new double[0];
@@ -172,18 +216,12 @@ final class Groups {
             }
         }
 
-        void countAll(int[] groupOf, int count) {
-            for (int index = 0; index < count; index++) {
-                counts[groupOf[index]]++;
-            }
-        }
-
         void add(Values column, int[] rows, int[] groupOf, int count) {
             switch (measure.function()) {
-                case COUNT -> countPresent(column, rows, groupOf, count);
+                case COUNT -> countNulls(column, rows, groupOf, count);
                 case SUM -> {
                     // A null's word is 0, which changes no sum.
-                    countPresent(column, rows, groupOf, count);
+                    countNulls(column, rows, groupOf, count);
                     if (measure.isFloating()) {
                         addReals(column, rows, groupOf, count);
                     } else {
@@ -194,10 +232,11 @@ final class Groups {
             }
         }
 
-        private void countPresent(Values column, int[] rows, int[] groupOf, int count) {
-            boolean[] nulls = column.nulls;
-            for (int index = 0; index < count; index++) {
-                counts[groupOf[index]] += nulls[rows[index]] ? 0 : 1;
+        private void countNulls(Values column, int[] rows, int[] groupOf, int count) {
+            for (int index = 0; column.hasNulls && index < count; index++) {
+                if (column.nulls[rows[index]]) {
+                    counts[groupOf[index]]++;
+                }
             }
         }
 
@@ -230,12 +269,14 @@ final class Groups {
         }
 
         /** Writes the group's value, and clears it. */
-        void take(int group, ColumnBuilder out) {
+        void take(int group, int rows, ColumnBuilder out) {
+            boolean extreme = measure.function() == Rollup.Function.MIN || measure.function() == Rollup.Function.MAX;
+            long present = extreme ? counts[group] : rows - counts[group];
             if (measure.function() == Rollup.Function.COUNT) {
-                out.addLong(counts[group]);
-            } else if (counts[group] == 0) {
+                out.addLong(present);
+            } else if (present == 0) {
                 out.addNull();
-            } else if (measure.function() != Rollup.Function.SUM) {
+            } else if (extreme) {
                 writeWord(lows[group], out);
             } else if (measure.isFloating()) {
                 out.addDouble(reals[group]);

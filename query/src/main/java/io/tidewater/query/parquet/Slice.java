@@ -6,11 +6,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 
 /** As many rows as are sorted in memory at once. They are loaded one column at a time. */
-record Slice(int rowCount, long sizeBytes, Loader loader) {
+record Slice(int rowCount, long sizeBytes, Supplier<Loader> open) {
     interface Loader {
         /** Adds the field's value in each row, in the same order for every field. */
         void load(int fieldId, Values into) throws IOException;
@@ -25,18 +26,14 @@ record Slice(int rowCount, long sizeBytes, Loader loader) {
         }
     }
 
-    Values load(Column column, Values into) throws IOException {
-        into.reset(column.type()).reserve(rowCount);
-        loader.load(column.fieldId(), into);
-        return into;
-    }
-
-    static List<Slice> ofBatches(List<HotBatch> batches, Limit limit) {
-        List<Slice> slices = new ArrayList<>();
-        for (Part<HotBatch> part : split(batches, HotBatch::rowCount, Slice::sizeOf, limit)) {
-            slices.add(new Slice(part.rows(), part.bytes(), (fieldId, into) -> into.addAll(fieldId, part.items())));
-        }
-        return slices;
+    /** @param columns those that the batches have */
+    static List<Slice> ofBatches(List<HotBatch> batches, List<Column> columns, Limit limit) {
+        return split(batches, HotBatch::rowCount, Slice::sizeOf, limit).stream()
+                .map(part -> new Slice(part.rows(), part.bytes(), () -> {
+                    List<HotBatch> joined = TinyBatches.join(part.items(), columns);
+                    return (fieldId, into) -> into.addAll(fieldId, joined);
+                }))
+                .toList();
     }
 
     /**
@@ -61,7 +58,7 @@ record Slice(int rowCount, long sizeBytes, Loader loader) {
                     .sorted(Comparator.comparingInt(Page::order))
                     .map(Page::run)
                     .toList());
-            slices.add(new Slice(part.rows(), part.bytes(), (fieldId, into) -> {
+            slices.add(new Slice(part.rows(), part.bytes(), () -> (fieldId, into) -> {
                 for (PageRun run : runs) {
                     decoder.read(run, fieldId, into);
                 }

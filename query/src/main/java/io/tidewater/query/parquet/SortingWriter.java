@@ -69,7 +69,7 @@ final class SortingWriter implements AutoCloseable {
     }
 
     /** Dropped columns stay in files for as long as rows have them, since older cuts still read them. */
-    private static List<Column> columnsOf(TableDefinition table, BitSet fields) {
+    static List<Column> columnsOf(TableDefinition table, BitSet fields) {
         if (fields.length() - 1 > table.schema().lastFieldId()) {
             throw new IllegalStateException("Rows have a column that this node has not yet heard of");
         }
@@ -88,10 +88,11 @@ final class SortingWriter implements AutoCloseable {
         if (slice.rowCount() == 0) {
             return;
         }
-        sort(slice);
+        Slice.Loader loader = slice.open().get();
+        sort(loader, slice.rowCount());
         long rowBytes = Math.max(1, slice.sizeBytes() / slice.rowCount());
         List<Group> groups = new ArrayList<>();
-        for (Group day : splitByDay(slice)) {
+        for (Group day : splitByDay(loader, slice.rowCount())) {
             int rows = day.to() - day.from();
             int groupRows = Math.ceilDiv(rows, Math.ceilDiv(rows, Math.clamp(GROUP_BYTES / rowBytes, 1, GROUP_ROWS)));
             for (int from = day.from(); from < day.to(); from += groupRows) {
@@ -100,7 +101,7 @@ final class SortingWriter implements AutoCloseable {
         }
         int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PAGE_ROWS) & -64;
         for (Column column : columns) {
-            Values values = slice.load(column, space.values);
+            Values values = load(loader, column);
             for (Group group : groups) {
                 group.chunks().add(encoder.encode(column, values, space.order, group.from(), group.to(), pageRows));
             }
@@ -129,24 +130,29 @@ final class SortingWriter implements AutoCloseable {
         }
     }
 
-    private void sort(Slice slice) throws IOException {
-        if (space.order.length < slice.rowCount()) {
-            space.order = new int[slice.rowCount() + slice.rowCount() / 8];
+    private Values load(Slice.Loader loader, Column column) throws IOException {
+        space.values.reset(column.type()).reserve(space.order.length);
+        loader.load(column.fieldId(), space.values);
+        return space.values;
+    }
+
+    private void sort(Slice.Loader loader, int rows) throws IOException {
+        if (space.order.length < rows) {
+            space.order = new int[rows + rows / 8];
         }
         if (sortColumn == null) {
             Arrays.setAll(space.order, row -> row);
         } else {
-            space.sorter.sort(slice.load(sortColumn, space.values), space.order);
+            space.sorter.sort(load(loader, sortColumn), space.order);
         }
     }
 
     /** Regroups the sorted rows by day, leaving out those that are dropped. */
-    private List<Group> splitByDay(Slice slice) throws IOException {
-        int rows = slice.rowCount();
+    private List<Group> splitByDay(Slice.Loader loader, int rows) throws IOException {
         if (timeColumn == null || (!how.splitByDay() && how.dropBeforeMicros() == Cut.NO_FLOOR)) {
             return List.of(new Group(NO_DAY, 0, rows, List.of()));
         }
-        long[] days = daysOf(slice.load(timeColumn, space.values));
+        long[] days = daysOf(load(loader, timeColumn));
         int[] order = space.order;
         space.sorter.regroup(space.values, order);
         List<Group> groups = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.tidewater.query.parquet;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
@@ -45,11 +46,14 @@ public final class TableFiles implements ParquetFiles {
         }
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
+        List<Column> stored = SortingWriter.columnsOf(table, fields).stream()
+                .filter(column -> column.fieldId() >= Column.FIRST_USER_FIELD_ID && fields.get(column.fieldId()))
+                .toList();
         List<Slice> slices = new ArrayList<>();
         batches.stream()
                 .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
                 .values()
-                .forEach(some -> slices.addAll(Slice.ofBatches(some, limit)));
+                .forEach(some -> slices.addAll(Slice.ofBatches(some, stored, limit)));
         try {
             return write(table, fields, ONE_FILE, slices).getFirst();
         } catch (IOException e) {

@@ -57,6 +57,10 @@ final class Values {
         return (int) span;
     }
 
+    static IllegalStateException mismatch(ColumnType stored, ColumnType wanted) {
+        return new IllegalStateException("Stored rows have %s where %s is wanted".formatted(stored, wanted));
+    }
+
     byte[] bytesOf(long span) {
         return Arrays.copyOfRange(heap.array, offsetOf(span), offsetOf(span) + lengthOf(span));
     }
@@ -212,7 +216,7 @@ final class Values {
     /** Converts the rows from {@code first} on, which were added in the form of another schema version's type. */
     void convert(ColumnType stored, int first) {
         if (!stored.fitsIn(type) && !(mayNarrow && type.fitsIn(stored))) {
-            throw new IllegalStateException("Stored rows have %s where %s is wanted".formatted(stored, type));
+            throw mismatch(stored, type);
         }
         if (stored.widthBytes() == type.widthBytes() || (Storage.isWhole(stored) && Storage.isWhole(type))) {
             return;

@@ -11,6 +11,7 @@ import io.tidewater.query.parquet.Footer;
 import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import io.tidewater.spi.objects.FileCache;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,8 +52,17 @@ final class OpenFiles implements AutoCloseable {
                 .toList();
     }
 
-    static TidewaterException unreadable(IOException cause) {
-        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot read a data file: " + cause);
+    /**
+     * The error for a file that could not be decoded. Its cached copy may be damaged, so that is dropped, and the
+     * coordinator's retry fetches it afresh.
+     */
+    TidewaterException unreadable(int index, Exception cause) {
+        StoredFile file = files.get(index);
+        if (!(cause instanceof FileSystemException)) {
+            shared.footers().invalidate(file.key());
+            shared.cache().forget(file.key(), file.sizeBytes());
+        }
+        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(file.key(), cause));
     }
 
     /** Cached files are quickest one after another. Once one has had to be fetched, the rest go in parallel. */
@@ -104,8 +114,8 @@ final class OpenFiles implements AutoCloseable {
                 shared.footers().put(key, footer);
             }
             return preparation.prepare(source, footer);
-        } catch (IOException e) {
-            throw unreadable(e);
+        } catch (IOException | IndexOutOfBoundsException e) {
+            throw unreadable(index, e);
         } finally {
             source.release();
         }

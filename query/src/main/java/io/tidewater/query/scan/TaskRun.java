@@ -98,8 +98,6 @@ final class TaskRun {
             long rows = picksRows || !scanInEngine(files) ? pickFrom(files) : rowsInFiles();
             long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
             return new Tier(fragments, task.files().size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
-        } catch (IOException e) {
-            throw OpenFiles.unreadable(e);
         }
     }
 
@@ -121,15 +119,19 @@ final class TaskRun {
     }
 
     /** Returns how many rows were in the pages that it read. */
-    private long pickFrom(OpenFiles files) throws IOException {
+    private long pickFrom(OpenFiles files) {
         RowFilter.Positions only = task.fileFilter() == null ? null : new RangeLookup(task.fileFilter())::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
         if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files)) {
             return rowsInFiles();
         }
-        for (FileRead read : reads) {
-            read.run(exchange::check);
+        for (int index = 0; index < reads.size(); index++) {
+            try {
+                reads.get(index).run(exchange::check);
+            } catch (IOException | IndexOutOfBoundsException e) {
+                throw files.unreadable(index, e);
+            }
         }
         finishPicking();
         return rows;

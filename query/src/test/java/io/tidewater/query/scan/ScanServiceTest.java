@@ -13,6 +13,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
@@ -21,6 +22,7 @@ import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.query.parquet.Rollup;
+import io.tidewater.query.parquet.RowFilter;
 import io.tidewater.query.parquet.SampleRows;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -275,6 +277,41 @@ class ScanServiceTest {
         assertExact(table.cut());
         table.seal("n2");
         assertThat(failureOf(scan(all(table.cut(), "FROM r")))).hasMessageContaining("store is down");
+    }
+
+    @Test
+    void aDamagedCachedPageIsFetchedAgain() throws IOException {
+        write(5, 3_000);
+        table.seal("n1");
+        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null);
+        List<List<Object>> rows = Results.rowsOf(scan(request).drain());
+        nodes.get(1).cache.damage();
+        nodes.stream().filter(node -> !node.equals(nodes.get(1))).forEach(node -> node.cache.storeDown = true);
+        Scans.Result again = scan(request);
+        assertThat(Results.rowsOf(again.drain())).isEqualTo(rows);
+        assertThat(again.statistics().cold().fetchedBytes()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 500_000, 1 << 30})
+    void theKeyIndexMissesNoRowWhateverItsBudgetAndSweeps(long budgetBytes) {
+        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst(), budgetBytes);
+        for (int round = 0; round < 12; round++) {
+            write(700, round % 4 == 0 ? 400 : 8);
+            long key = random.nextInt(KEYS);
+            RowFilter filter = new RowFilter(
+                    COLUMNS, List.of(new ColumnFilter(KEY.fieldId(), key, key, List.of())), COLUMNS, _ -> {});
+            PositionRanges wanted = ReadPlanner.upTo(table.cut().positions());
+            for (HotBatch rows : table.rowsIn(wanted.minus(keys.candidates(1, KEY, filter, wanted)))) {
+                ColumnVector skipped = rows.batch().column(0);
+                assertThat(IntStream.range(rows.fromRow(), rows.toRow()).anyMatch(row -> skipped.longAt(row) == key))
+                        .isFalse();
+            }
+            if (round % 3 == 2) {
+                table.seal("n0");
+            }
+            keys.sweep();
+        }
     }
 
     @Test

@@ -84,6 +84,20 @@ final class SparseCache implements FileCache {
     }
 
     @Override
+    public synchronized void forget(String key, long sizeBytes) {
+        present.remove(key);
+    }
+
+    /** Flips a bit in the middle of each cached file. */
+    synchronized void damage() throws IOException {
+        for (String key : present.keySet()) {
+            byte[] bytes = Files.readAllBytes(directory.resolve(key));
+            bytes[bytes.length / 2] ^= 1;
+            Files.write(directory.resolve(key), bytes);
+        }
+    }
+
+    @Override
     public Path scratchFile() {
         throw new UnsupportedOperationException();
     }
