@@ -32,7 +32,7 @@ public final class Judge {
             new MakesProgress());
     private final Verdict verdict = new Verdict();
 
-    private Judge() {}
+    Judge() {}
 
     public static Verdict judge(Path history) throws IOException {
         try (Stream<Entry> ahead = HistoryReader.read(history);
@@ -41,7 +41,7 @@ public final class Judge {
         }
     }
 
-    private Verdict judge(Iterator<Entry> ahead, Iterator<Entry> behind) {
+    Verdict judge(Iterator<Entry> ahead, Iterator<Entry> behind) {
         if (!ahead.hasNext()
                 || !(ahead.next().event() instanceof Event.Began began)
                 || began.format() != Event.Began.FORMAT) {

@@ -1,0 +1,302 @@
+package io.tidewater.check.rule;
+
+import static io.tidewater.check.history.Level.ACCEPTED;
+import static io.tidewater.check.history.Level.DURABLE;
+import static io.tidewater.check.history.Level.REPLICATED;
+import static io.tidewater.check.rule.Story.at;
+import static io.tidewater.check.rule.Story.digestOf;
+import static io.tidewater.check.rule.Story.error;
+import static io.tidewater.check.rule.Story.position;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import io.tidewater.check.history.Batch;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Call.Failure;
+import io.tidewater.check.history.Digest;
+import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.Placed;
+import io.tidewater.check.history.Receipt;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Each rule catches a violation planted in a history, no other rule does, and what is allowed passes. */
+class RulesTest {
+    /** Of batches with both marked and unmarked rows. */
+    private static final long[] IDS = LongStream.range(0, 100)
+            .filter(id -> {
+                Batch batch = new Batch(id, 0, 0);
+                long marked = batch.digest(1, Long.MAX_VALUE, true).rows();
+                return marked > 0 && marked < batch.rows();
+            })
+            .toArray();
+
+    private static final Receipt A = at(new Batch(IDS[0], 0, 0), position(1, 1));
+    private static final Receipt B = at(new Batch(IDS[1], 0, 1), A.position() + 1);
+    private static final Receipt B_MOVED = at(B.batch(), position(2, 1));
+    private static final Receipt RIVAL_OF_B = at(new Batch(IDS[2], 0, 1), B.first());
+    private static final Failure LOST = error(410, Call.POSITION_LOST, "");
+    private static final Failure UNKNOWN = error(504, "TIMEOUT", "unknown");
+    private static final Failure REFUSED = error(429, "OVERLOADED", "not_written");
+    private static final Digest ONLY_A = digestOf(false, A);
+    private static final Digest BOTH = digestOf(false, A, B);
+
+    @TestFactory
+    Stream<DynamicTest> whatIsAllowedPasses() {
+        return Stream.of(
+                allows(
+                        "every kind of read",
+                        story -> story.acknowledged(DURABLE, B)
+                                .watermark("view:totals", A.position())
+                                .read(Source.TABLE, A, null, BOTH)
+                                .read(Source.VIEW, null, A.position(), ONLY_A)
+                                .read(Source.SEARCH, B, null, digestOf(true, A, B))
+                                .read(Source.KEY, A, null, ONLY_A)
+                                .listed(A, B)),
+                allows(
+                        "an accepted batch lost in a crash and sent again",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .watermark("accepted", B.position())
+                                .crash()
+                                .waited(B, "replicated", LOST)
+                                .acknowledged(REPLICATED, B_MOVED)
+                                .listed(A, B_MOVED)),
+                allows(
+                        "a restore without what was only replicated",
+                        story -> story.watermark("durable", A.position())
+                                .acknowledged(REPLICATED, B)
+                                .listed(A, B)
+                                .restore()
+                                .waited(B, "durable", LOST)
+                                .read(Source.TABLE, null, null, ONLY_A)
+                                .listed(A)),
+                allows("a lower watermark from a call that overlapped", story -> {
+                    Call slow = story.call(null);
+                    return story.acknowledged(REPLICATED, B)
+                            .watermark(slow, "replicated", A.position())
+                            .watermark("replicated", Event.Watermarks.UNPROVED)
+                            .listed(A, B);
+                }),
+                allows(
+                        "a stale read that says so",
+                        story -> story.acknowledged(REPLICATED, B)
+                                .add(new Event.Read(
+                                        story.call(null), Source.TABLE, null, null, true, Set.of(0), Map.of(0, ONLY_A)))
+                                .listed(A, B)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> levels() {
+        return Stream.of(
+                catches(
+                        "LevelsKept",
+                        "a lost replicated batch",
+                        story -> story.acknowledged(REPLICATED, B).listed(A)),
+                catches(
+                        "LevelsKept",
+                        "a moved batch",
+                        story -> story.acknowledged(REPLICATED, B).listed(A, B_MOVED)),
+                catches(
+                        "LevelsKept",
+                        "too low a level",
+                        story -> story.acknowledged(DURABLE, REPLICATED, B).listed(A, B)),
+                catches(
+                        "AcceptedKept",
+                        "a loss in a planned stop",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .add(new Event.Fault("restart", "n1", false))
+                                .waited(B, "replicated", LOST)
+                                .status(B.batch(), null)
+                                .listed(A)),
+                catches(
+                        "DurableKept",
+                        "a durable batch lost before it was listed",
+                        story -> story.listed(A)
+                                .acknowledged(DURABLE, B)
+                                .restore()
+                                .listed(A)),
+                catches(
+                        "DurableKept",
+                        "a loss below the durable watermark",
+                        story -> story.watermark("durable", A.position())
+                                .listed(A)
+                                .restore()
+                                .listed()));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> rowsAndPositions() {
+        Receipt skipping = at(new Batch(IDS[1], 0, 2), B.first());
+        Placed changed =
+                new Placed(A.batch(), 0, A.first(), new Digest(ONLY_A.rows(), ONLY_A.sum() + 1, ONLY_A.last()));
+        return Stream.of(
+                catches(
+                        "ExactlyOnce",
+                        "a duplicate",
+                        story -> story.acknowledged(REPLICATED, B).listed(A, B, B_MOVED)),
+                catches(
+                        "ExactlyOnce",
+                        "a gap",
+                        story -> story.acknowledged(REPLICATED, skipping).listed(A, skipping)),
+                catches(
+                        "ExactlyOnce",
+                        "a changed row",
+                        story -> story.add(new Event.Listing(story.call(null), List.of(changed), true))),
+                catches(
+                        "PositionsUnique",
+                        "the position of a lost row, used again",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .crash()
+                                .status(B.batch(), null)
+                                .acknowledged(REPLICATED, RIVAL_OF_B)
+                                .listed(A, RIVAL_OF_B)),
+                catches(
+                        "PositionsUnique",
+                        "a position used again after a restore",
+                        story -> story.acknowledged(REPLICATED, B)
+                                .listed(A, B)
+                                .restore()
+                                .acknowledged(REPLICATED, RIVAL_OF_B)
+                                .listed(A, RIVAL_OF_B)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> reads() {
+        return Stream.of(
+                catchesRead("ReadsExact", "a hole", Source.TABLE, null, null, digestOf(false, B)),
+                catchesRead("ReadsExact", "rows counted twice", Source.VIEW, null, null, digestOf(false, A, A, B)),
+                catchesRead("ReadsExact", "rows beyond the cut", Source.VIEW, null, A.position(), BOTH),
+                catchesRead("ReadsExact", "less than the cut", Source.SEARCH, null, B.position(), digestOf(true, A)),
+                catchesRead("ReadsExact", "a search with rows that do not match", Source.SEARCH, null, null, BOTH),
+                catchesRead("ReadsExact", "a key that is not found", Source.KEY, B, null, Digest.EMPTY),
+                catchesRead("ReadsFresh", "a stale read", Source.TABLE, null, null, ONLY_A),
+                catches(
+                        "ReadsExact",
+                        "a read without its token's rows",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .read(Source.TABLE, B, null, ONLY_A)
+                                .status(B.batch(), REPLICATED)
+                                .listed(A, B)),
+                catches(
+                        "ReadsExact",
+                        "rows that were read and vanished",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .read(Source.TABLE, null, null, BOTH)
+                                .crash()
+                                .status(B.batch(), null)
+                                .listed(A)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> tokensAndWatermarks() {
+        return Stream.of(
+                catches(
+                        "TokensHonoured",
+                        "a lost token that is honoured",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .crash()
+                                .waited(B, "replicated", null)
+                                .listed(A)),
+                catches(
+                        "TokensHonoured",
+                        "POSITION_LOST for rows that are there",
+                        story -> story.waited(A, "durable", LOST).listed(A)),
+                catches(
+                        "TokensHonoured",
+                        "a read at a cut with lost rows",
+                        story -> story.read(Source.TABLE, null, B.position(), ONLY_A)
+                                .listed(A)),
+                catches(
+                        "WatermarksRise",
+                        "a step back",
+                        story -> story.watermark("index:notes", A.position())
+                                .watermark("index:notes", position(1, 0))
+                                .listed(A)),
+                catches(
+                        "WatermarksRise",
+                        "a watermark below a finished wait",
+                        story -> story.waited(A, "view:totals", null)
+                                .watermark("view:totals", 0)
+                                .listed(A)),
+                catches(
+                        "WatermarksRise",
+                        "a watermark on a lost row",
+                        story -> story.watermark("queryable", B.position()).listed(A)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> uncertainWritesAndErrors() {
+        return Stream.of(
+                catches(
+                        "StatusFinal",
+                        "not_written, and then written",
+                        story -> story.failed(B.batch(), UNKNOWN)
+                                .status(B.batch(), null)
+                                .listed(A, B)),
+                catches(
+                        "StatusFinal",
+                        "written, and then lost",
+                        story -> story.failed(B.batch(), UNKNOWN)
+                                .status(B.batch(), REPLICATED)
+                                .listed(A)),
+                catches(
+                        "RefusalsAddNothing",
+                        "a refused batch in the table",
+                        story -> story.failed(B.batch(), REFUSED).listed(A, B)),
+                catches(
+                        "AllSettled",
+                        "a write left uncertain",
+                        story -> story.failed(B.batch(), UNKNOWN).listed(A)),
+                catches(
+                        "ErrorsProper",
+                        "a refusal without a hint",
+                        story -> story.failed(B.batch(), new Failure(429, "OVERLOADED", "", "not_written", false))
+                                .listed(A)),
+                catches(
+                        "ErrorsProper",
+                        "a forgotten sequence",
+                        story -> story.failed(B.batch(), error(409, "SEQUENCE_GAP", "not_written"))
+                                .listed(A)),
+                catches(
+                        "ErrorsProper",
+                        "a failed write without an outcome",
+                        story -> story.failed(B.batch(), error(504, "TIMEOUT", ""))
+                                .status(B.batch(), null)
+                                .listed(A)),
+                catches("MakesProgress", "a stall", story -> story.listed(A).add(new Event.Stalled("a write"))),
+                catches(
+                        "MakesProgress",
+                        "a node that ends",
+                        story -> story.listed(A).add(new Event.Exited("n1", ""))));
+    }
+
+    private static DynamicTest catchesRead(
+            String rule, String name, Source source, Receipt after, Long at, Digest digest) {
+        return catches(
+                rule,
+                name,
+                story -> story.acknowledged(REPLICATED, B)
+                        .read(source, after, at, digest)
+                        .listed(A, B));
+    }
+
+    private static DynamicTest catches(String rule, String name, UnaryOperator<Story> steps) {
+        return dynamicTest(name, () -> assertThat(brokenBy(steps)).as(name).containsExactly(rule));
+    }
+
+    private static DynamicTest allows(String name, UnaryOperator<Story> steps) {
+        return dynamicTest(name, () -> assertThat(brokenBy(steps)).as(name).isEmpty());
+    }
+
+    /** Every story opens with a replicated batch. */
+    private static Set<String> brokenBy(UnaryOperator<Story> steps) {
+        return steps.apply(new Story().acknowledged(REPLICATED, A)).broken();
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidewater.check.rule;
+
+import io.tidewater.check.history.Batch;
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Call.Failure;
+import io.tidewater.check.history.Digest;
+import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Event.Cut;
+import io.tidewater.check.history.Event.Purpose;
+import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.Level;
+import io.tidewater.check.history.Placed;
+import io.tidewater.check.history.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Makes up a history of a table with one partition. Each step takes a second, and starts after the one before. */
+final class Story {
+    private static final long STEP_MICROS = 1_000_000;
+
+    private final List<Entry> entries = new ArrayList<>();
+
+    Story() {
+        add(new Event.Began(Event.Began.FORMAT, 1, ""));
+    }
+
+    static long position(int epoch, int index) {
+        return ((long) epoch << 32) + index;
+    }
+
+    /** The batch, with its first row at this position. */
+    static Receipt at(Batch batch, long first) {
+        return new Receipt(batch, 0, first + batch.rows() - 1, "token");
+    }
+
+    static Placed placed(Receipt receipt) {
+        return new Placed(receipt.batch(), 0, receipt.first(), digestOf(false, receipt));
+    }
+
+    static Digest digestOf(boolean markedOnly, Receipt... receipts) {
+        return Stream.of(receipts)
+                .map(receipt -> receipt.batch().digest(receipt.first(), Long.MAX_VALUE, markedOnly))
+                .reduce(Digest.EMPTY, Digest::plus);
+    }
+
+    static Failure error(int status, String code, String outcome) {
+        return new Failure(status, code, "", outcome, true);
+    }
+
+    Call call(Failure failure) {
+        return new Call("n1", entries.size() * STEP_MICROS - 1, failure);
+    }
+
+    Story add(Event event) {
+        entries.add(new Entry(entries.size() * STEP_MICROS, event));
+        return this;
+    }
+
+    Story acknowledged(Level level, Receipt receipt) {
+        return acknowledged(level, level, receipt);
+    }
+
+    Story acknowledged(Level asked, Level reached, Receipt receipt) {
+        return add(new Event.Write(
+                call(null), receipt.batch(), Purpose.IN_ORDER, asked, 0, reached, receipt, false, true));
+    }
+
+    Story failed(Batch batch, Failure failure) {
+        return add(
+                new Event.Write(call(failure), batch, Purpose.IN_ORDER, Level.REPLICATED, 0, null, null, false, true));
+    }
+
+    Story status(Batch batch, Level written) {
+        return add(new Event.Status(call(null), batch, 0, written, batch.sequence(), 1));
+    }
+
+    Story waited(Receipt receipt, String stage, Failure failure) {
+        return add(new Event.Wait(call(failure), receipt, stage));
+    }
+
+    Story read(Source source, Receipt after, Long at, Digest digest) {
+        Cut cut = at == null ? null : new Cut(0, "cut", new long[] {at});
+        return add(new Event.Read(call(null), source, after, cut, false, Set.of(), Map.of(0, digest)));
+    }
+
+    Story watermark(String stage, long position) {
+        return watermark(call(null), stage, position);
+    }
+
+    Story watermark(Call call, String stage, long position) {
+        return add(new Event.Watermarks(call, Map.of(stage, new long[] {position})));
+    }
+
+    Story listed(Receipt... receipts) {
+        return add(new Event.Listing(
+                call(null), Stream.of(receipts).map(Story::placed).toList(), true));
+    }
+
+    Story crash() {
+        return add(new Event.Fault("kill", "n1", true));
+    }
+
+    Story restore() {
+        return crash().add(new Event.AllDisksLost());
+    }
+
+    /** Ends the run, and gives the names of the rules that it broke. */
+    Set<String> broken() {
+        add(new Event.Finished());
+        return new Judge()
+                .judge(entries.iterator(), entries.iterator())
+                .violations()
+                .keySet();
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.TestCluster.Result;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckTest {
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path folder;
+
+    @Test
+    void aMinuteOfFaultsBreaksNoGuarantee() {
+        Result run = TestCluster.run(
+                "check",
+                "--dir=" + folder,
+                "--seconds=60",
+                "--seed=1",
+                "--producers=50",
+                "--rate=50",
+                "--partitions=6",
+                "--set=hot.max_bytes=4MiB",
+                "--set=seal.interval=2s",
+                "--set=compaction.fan_in=3");
+
+        assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
+        assertThat(run.out()).contains("recovered in", "duplicate=", "not_written=", ", 0 violations");
+        Result again = TestCluster.run("check", "--judge=" + folder.resolve("history.jsonl.gz"));
+        assertThat(run.out()).endsWith(again.out());
+        assertThat(again.exitCode()).isZero();
+    }
+
+    @Test
+    void refusesAnUnknownFaultBeforeStartingAnything() {
+        Result run = TestCluster.run("check", "--dir=" + folder, "--faults=kill,flood");
+
+        assertThat(run.exitCode()).isEqualTo(2);
+        assertThat(run.err()).contains("flood", "one-way-cut");
+        assertThat(folder).isEmptyDirectory();
+    }
+}
