@@ -2,6 +2,7 @@ package io.tidewater.query.engine;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +17,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.jar.JarEntry;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the native library in DuckDB's JDBC jar, once for each process. The unpacked copy serves later starts. */
@@ -47,7 +50,7 @@ final class DuckLibrary {
         }
         JarEntry entry = ((JarURLConnection) resource.openConnection()).getJarEntry();
         Path library = directory.resolve("libduckdb-%08x.so".formatted(entry.getCrc()));
-        if (Files.exists(library) && Files.size(library) == entry.getSize()) {
+        if (Files.exists(library) && checksumOf(library) == entry.getCrc()) {
             return library;
         }
         Path partial = Files.createDirectories(directory).resolve("libduckdb.partial");
@@ -59,5 +62,13 @@ final class DuckLibrary {
             written.force(true);
         }
         return Files.move(partial, library, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** A damaged copy would crash the process, or compute wrong answers. */
+    private static long checksumOf(Path file) throws IOException {
+        try (CheckedInputStream content = new CheckedInputStream(Files.newInputStream(file), new CRC32())) {
+            content.transferTo(OutputStream.nullOutputStream());
+            return content.getChecksum().getValue();
+        }
     }
 }
