@@ -25,5 +25,10 @@ the same code. It keeps no plan between rounds, and a new leader just carries on
 
 Growing from 12 to 24 nodes was even after about 10 s, with logs that catch up at once. Real logs will take longer.
 
-**The price.** A dead node's leaderships fall on its two successors until it returns or is replaced. Shares are by count,
-not by traffic: producers are hashed to partitions, which evens out many, but one very heavy producer is not offset.
+**The price.** A dead node's leaderships fall on its two successors until it returns or is replaced.
+
+**Measured load.** Shares by count leave a few very heavy producers wherever their hashes fall. Giving homes by weight
+instead would have made every placement depend on noisy figures, and a new leader would have none. So counts stay the rule,
+and load only *trades* two partitions between neighbouring windows, which the rule accepts as it stands. In the simulation,
+six partitions of 100,000 rows a second on one node end with at most two on any node, at 3, 6 and 24 nodes, and then nothing
+moves. It stops at a difference of one heavy partition between neighbours, so a long ring can keep a gentle slope.

@@ -1,8 +1,10 @@
 package io.tidewater.control;
 
 import io.tidewater.control.link.ControllerLink;
+import io.tidewater.control.plan.Load;
 import io.tidewater.control.state.Command;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -98,6 +100,11 @@ public final class ControlPart implements AutoCloseable {
 
     public Cluster cluster() {
         return link;
+    }
+
+    /** Takes the rows a second in the partitions that this node leads, by which leaders are balanced. */
+    public void reportLoad(Map<PartitionId, Long> rowsPerSecond) {
+        link.reportLoad(Load.of(rowsPerSecond));
     }
 
     public Description describe() {

@@ -19,6 +19,7 @@ import io.tidewater.server.http.SqlEndpoint;
 import io.tidewater.server.http.StageEndpoints;
 import io.tidewater.server.http.WriteEndpoints;
 import io.tidewater.server.observe.ClusterTables;
+import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.route.LeaderRouter;
 import io.tidewater.server.route.Tables;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -135,6 +137,11 @@ public final class Node implements AutoCloseable {
                 1, Thread.ofPlatform().name("stages").daemon().factory(), (_, _) -> {});
         timer.setRemoveOnCancelPolicy(true);
         started.push(timer::shutdownNow);
+        timer.scheduleWithFixedDelay(
+                new LoadMeter(cluster, log.hotTier(), control::reportLoad),
+                0,
+                LoadMeter.PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
         Tables tables = new Tables(cluster);
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources =

@@ -266,6 +266,9 @@ public final class Controller {
             balancedAtMillis = nowMillis;
             planner.maintainRing();
             unbalanced = (unbalanced || !draft.ring().equals(state.ring())) && planner.balance();
+            if (!unbalanced) {
+                planner.balanceLoad(roster.loads());
+            }
         }
         return awaited;
     }

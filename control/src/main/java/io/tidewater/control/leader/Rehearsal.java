@@ -32,7 +32,14 @@ public final class Rehearsal implements Controller.Effects {
                     controller.failed(member, true);
                 } else {
                     Report report = new Report(
-                            member.runId(), controller.state().version(), true, false, List.of(), List.of(), List.of());
+                            member.runId(),
+                            controller.state().version(),
+                            true,
+                            false,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            null);
                     controller.answered(member, Records.fromBytes(Records.toBytes(report), Report.class));
                 }
             }

@@ -1,6 +1,7 @@
 package io.tidewater.control.leader;
 
 import io.tidewater.control.plan.Health;
+import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.ControlState;
@@ -44,6 +45,9 @@ final class Roster implements Health {
     /** Runs that have just registered, and so are known to be alive before their first report. */
     private final Set<String> newcomers = new HashSet<>();
 
+    /** By node, what it has measured since the state last changed. */
+    private final Map<String, Load> loads = new HashMap<>();
+
     private ControlState state;
     private long nowMillis;
     private long arrivedAtMillis;
@@ -69,6 +73,7 @@ final class Roster implements Health {
 
     void committed(byte[] change, ControlState next) {
         state = next;
+        loads.clear();
         feed.add(change, next);
         followMembers();
         syncAll();
@@ -124,6 +129,9 @@ final class Roster implements Health {
                     || before.leaving() != report.leaving()
                     || !report.started().isEmpty()
                     || !report.exhausted().isEmpty();
+            if (report.load() != null && report.version() == state.version()) {
+                loads.put(nodeId, report.load());
+            }
             noteSuspects(nodeId, report.suspects());
             syncIfDue(nodeId, contact);
         }
@@ -143,6 +151,10 @@ final class Roster implements Health {
         boolean result = changed;
         changed = false;
         return result;
+    }
+
+    Map<String, Load> loads() {
+        return loads;
     }
 
     boolean hasSuspicions() {

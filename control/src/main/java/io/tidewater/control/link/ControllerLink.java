@@ -1,6 +1,7 @@
 package io.tidewater.control.link;
 
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
@@ -196,6 +197,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public void reportCaughtUp(boolean caughtUp) {
         tell(current -> current.setCaughtUp(caughtUp));
+    }
+
+    public void reportLoad(Load load) {
+        tell(current -> {
+            current.setLoad(load);
+            return false;
+        });
     }
 
     @Override

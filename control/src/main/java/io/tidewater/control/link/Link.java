@@ -1,5 +1,6 @@
 package io.tidewater.control.link;
 
+import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's copy of the state, and what it has to tell the controller. It does no I/O, and its owner guards it. */
 public final class Link {
@@ -28,6 +30,7 @@ public final class Link {
     private ControlState state = ControlState.EMPTY;
     private boolean caughtUp;
     private boolean leaving;
+    private @Nullable Load unreportedLoad;
 
     public Link(String nodeId, long runId) {
         this.nodeId = nodeId;
@@ -89,6 +92,10 @@ public final class Link {
         return changed;
     }
 
+    public void setLoad(Load load) {
+        unreportedLoad = load;
+    }
+
     public void leave() {
         leaving = true;
     }
@@ -107,6 +114,8 @@ public final class Link {
     public Report report(long nowMillis) {
         dropSettled();
         suspectedAtMillis.values().removeIf(atMillis -> nowMillis - atMillis > SUSPICION_MILLIS);
+        Load load = unreportedLoad;
+        unreportedLoad = null;
         return new Report(
                 runId,
                 state.version(),
@@ -114,7 +123,8 @@ public final class Link {
                 leaving,
                 List.copyOf(suspectedAtMillis.keySet()),
                 group(started),
-                group(exhausted));
+                group(exhausted),
+                load);
     }
 
     /** A planned move needs two replicas that stay up, or the partition would stop with this node anyway. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * One round of moves toward {@link Homes}. This one mechanism re-replicates, drains, fills new nodes and hands
@@ -43,17 +44,34 @@ final class Balancer {
                 int partition = i;
                 Assignment assignment = table.get(partition);
                 List<String> home = homes.of(index, partition);
-                if (!home.containsAll(assignment.replicas())) {
+                if (!home.containsAll(assignment.replicas()) || !home.getFirst().equals(assignment.leader())) {
                     (ring.containsAll(assignment.replicas()) ? others : repairs)
-                            .add(() -> moveReplica(table, partition, home));
-                } else if (!home.getFirst().equals(assignment.leader())) {
-                    others.add(() -> moveLeader(table, partition, home.getFirst()));
+                            .add(() -> step(table, partition, home));
                 }
             }
         }
         repairs.forEach(Runnable::run);
         others.forEach(Runnable::run);
         return !repairs.isEmpty() || !others.isEmpty();
+    }
+
+    /** Takes the first step of each trade. That brings both partitions nearest to their new homes, so later rounds finish it. */
+    void trade(List<Trades.Trade> trades) {
+        for (Trades.Trade trade : trades) {
+            if (Stream.concat(trade.busyHome().stream(), trade.quietHome().stream())
+                    .allMatch(this::isFitToLead)) {
+                step(trade.table(), trade.busy(), trade.quietHome());
+                step(trade.table(), trade.quiet(), trade.busyHome());
+            }
+        }
+    }
+
+    private void step(Draft.Table table, int partition, List<String> home) {
+        if (home.containsAll(table.get(partition).replicas())) {
+            moveLeader(table, partition, home.getFirst());
+        } else {
+            moveReplica(table, partition, home);
+        }
     }
 
     private void moveLeader(Draft.Table table, int partition, String head) {

@@ -104,6 +104,13 @@ public final class Planner {
         return !draft.ring().isEmpty() && new Balancer(draft, nodes).run();
     }
 
+    /** Starts trades between busy nodes and their neighbours. Call it only while the placement is even. */
+    public void balanceLoad(Map<String, Load> loads) {
+        if (!draft.ring().isEmpty() && !loads.isEmpty()) {
+            new Balancer(draft, nodes).trade(Trades.choose(draft, Ring.windows(draft.ring(), nodes), loads));
+        }
+    }
+
     private boolean shouldHoldNothing(String nodeId) {
         return nodes.isGone(nodeId)
                 || nodes.health().isLost(nodeId)

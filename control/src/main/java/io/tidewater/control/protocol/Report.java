@@ -1,6 +1,8 @@
 package io.tidewater.control.protocol;
 
+import io.tidewater.control.plan.Load;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's answer to a sync. It holds all that the node has to say, so a lost report or a new leader costs nothing.
@@ -9,6 +11,7 @@ import java.util.List;
  * @param suspects its replica peers that are silent
  * @param started epochs whose start records are on a quorum of their new replica sets
  * @param exhausted epochs that it cannot go on with
+ * @param load a new measurement, sent once; if it is lost, the next one serves as well
  */
 public record Report(
         long runId,
@@ -17,7 +20,8 @@ public record Report(
         boolean leaving,
         List<String> suspects,
         List<Epochs> started,
-        List<Epochs> exhausted) {
+        List<Epochs> exhausted,
+        @Nullable Load load) {
     /** Partitions of one table that are at one epoch. */
     public record Epochs(long tableId, int epoch, List<Integer> partitions) {}
 }
