@@ -44,3 +44,5 @@ records would lift that, but makes moving records and finding where logs part mu
 - *Stopping is enough after a failed fsync.* The next process reads the same page cache, where the pages are now clean, and acknowledges them
   as synced. Found by rereading the code; once the simulated disk behaved like Linux, leaving the fix out lost a row at seed 184. The log now
   overwrites the first unsynced entry's header before it stops.
+- *Checking at seal time is enough.* A query could read a page that the disk had damaged before any seal did. Every pin now verifies its records. Skipping
+  recently written segments would be cheaper, but a process cannot tell which pages the kernel has dropped and read again. The cost was not measured.

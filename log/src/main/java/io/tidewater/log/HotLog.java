@@ -1,6 +1,8 @@
 package io.tidewater.log;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -30,7 +32,11 @@ final class HotLog implements HotTier, SealSource {
 
     @Override
     public HotRows pin(long tableId, PositionRanges wanted) {
-        return node.reader().pin(tableId, wanted);
+        try {
+            return node.reader().pin(tableId, wanted);
+        } catch (IllegalStateException | InternalError e) {
+            throw unreadable(e);
+        }
     }
 
     @Override
@@ -60,10 +66,7 @@ final class HotLog implements HotTier, SealSource {
                     unsealed.close();
                 }
             } catch (RuntimeException | Error e) {
-                answer.completeExceptionally(e);
-                thread.execute(() -> {
-                    throw new IllegalStateException("The log cannot be read", e);
-                });
+                answer.completeExceptionally(unreadable(e));
             }
         });
         return answer;
@@ -83,5 +86,15 @@ final class HotLog implements HotTier, SealSource {
     public void markDurable(long tableId, List<LogMark> ends) {
         List<LogMark> marks = List.copyOf(ends);
         thread.execute(() -> node.markDurable(tableId, marks));
+    }
+
+    /** Stops the log, so that other replicas take over. A mapped page that the disk cannot read is an InternalError. */
+    private TidewaterException unreadable(Throwable cause) {
+        TidewaterException failure =
+                new TidewaterException(ErrorCode.UNAVAILABLE, "The log cannot be read: " + cause.getMessage(), cause);
+        thread.execute(() -> {
+            throw failure;
+        });
+        return failure;
     }
 }

@@ -119,6 +119,15 @@ class LogPartTest {
 
     @Test
     void stopsRatherThanSealRowsThatTheDiskHasDamaged() throws IOException {
+        assertDamageIsFoundBy(() -> cluster.seal("a", _ -> {}));
+    }
+
+    @Test
+    void stopsRatherThanShowAQueryRowsThatTheDiskHasDamaged() throws IOException {
+        assertDamageIsFoundBy(() -> cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(1))));
+    }
+
+    private void assertDamageIsFoundBy(Runnable read) throws IOException {
         write("a", 0).join();
         try (Stream<Path> files = Files.list(folder.resolve("a/log"))) {
             for (Path file :
@@ -129,7 +138,7 @@ class LogPartTest {
             }
         }
 
-        assertThat(catchThrowable(() -> cluster.seal("a", _ -> {}))).hasMessageContaining("checksum");
+        assertThat(catchThrowable(read::run)).hasMessageContaining("checksum");
         assertThat(cluster.log("a").whenFailed().join()).hasMessageContaining("cannot be read");
         cluster.crash("a");
         cluster.start("a");

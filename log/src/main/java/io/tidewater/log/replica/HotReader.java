@@ -37,7 +37,7 @@ public final class HotReader {
         tables.remove(tableId);
     }
 
-    /** See {@link io.tidewater.spi.log.HotTier#pin}. */
+    /** See {@link io.tidewater.spi.log.HotTier#pin}. It throws if a record fails its checksum. */
     public HotRows pin(long tableId, PositionRanges wanted) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         PinnedRows rows = new PinnedRows(wal);
@@ -61,6 +61,7 @@ public final class HotReader {
                     records.add(rows.pin(index, number + 1));
                 }
             }
+            records.forEach(Pinned::verify);
             rows.add(partition, records, after, through);
         }
         return rows.finish();
@@ -103,7 +104,7 @@ public final class HotReader {
         for (Taken part : taken) {
             Ledger delta = Ledger.startingAt(part.partition(), part.from());
             for (Pinned record : part.records()) {
-                record.segment().verify(record.location());
+                record.verify();
                 delta.apply(record.read());
             }
             deltas.add(delta.toState());

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class PinnedRows implements HotRows {
     /** A record whose pages have not been touched yet, since that may wait for the disk and no lock must be held. */
     record Pinned(Segment segment, long location, int sizeBytes) {
+        /** The page may have come back from the disk since it was written, so a reader calls this before it reads. */
+        void verify() {
+            segment.verify(location);
+        }
+
         LogRecord read() {
             return new LogRecord(segment.payload(location, sizeBytes));
         }
