@@ -2,6 +2,7 @@ package io.tidewater.core;
 
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ public final class TidewaterException extends RuntimeException {
         return switch (cause) {
             case TidewaterException known -> known;
             case TimeoutException _ -> new TidewaterException(ErrorCode.TIMEOUT, "No answer came in time", cause);
+            case RejectedExecutionException _ ->
+                new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", cause);
             default -> new TidewaterException(ErrorCode.INTERNAL, cause.toString(), cause);
         };
     }
