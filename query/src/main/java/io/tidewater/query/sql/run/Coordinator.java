@@ -69,7 +69,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);
-        ddl = new Ddl(cluster, names, parser, views);
+        ddl = new Ddl(cluster, readers.cuts(), names, parser, views);
     }
 
     @Override

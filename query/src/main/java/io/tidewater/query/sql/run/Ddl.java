@@ -14,24 +14,31 @@ import io.tidewater.query.sql.tree.Parser;
 import io.tidewater.query.sql.tree.SqlErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Carries out CREATE, ALTER and DROP through the controller. */
 final class Ddl {
     /** Each lost race means that some other change has won, so this many can be made to one table at once. */
     private static final int MAX_ATTEMPTS = 32;
 
+    private static final long START_PATIENCE_MILLIS = 10_000;
+
     private final SecureRandom random = new SecureRandom();
     private final Cluster cluster;
+    private final Supplier<Cuts> cuts;
     private final Names names;
     private final Parser parser;
     private final ViewCompiler views;
 
-    Ddl(Cluster cluster, Names names, Parser parser, ViewCompiler views) {
+    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views) {
         this.cluster = cluster;
+        this.cuts = cuts;
         this.names = names;
         this.parser = parser;
         this.views = views;
@@ -57,6 +64,18 @@ final class Ddl {
         }
     }
 
+    /**
+     * A new partition reads the catalog once before it serves, so until then an outage of the store would stop its writes. The
+     * table exists whether or not they all start in time.
+     */
+    private void awaitPartitions(TableDefinition table, RunningQuery query) {
+        Deadline patience = query.deadline()
+                .atMostMillis(Math.min(START_PATIENCE_MILLIS, query.deadline().remainingMillis() / 2));
+        query.await(cuts.get()
+                .choose(table.id(), List.of(), List.of(), false, patience)
+                .handle((_, _) -> table));
+    }
+
     private void apply(Command.Definition command, RunningQuery query) {
         switch (command) {
             case Command.CreateTable create -> {
@@ -64,6 +83,7 @@ final class Ddl {
                 TableDefinition table = Definitions.create(create, newId());
                 if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
                     query.await(cluster.createTable(table, query.deadline()));
+                    awaitPartitions(table, query);
                 }
             }
             case Command.CreateView create -> createView(create, query);
