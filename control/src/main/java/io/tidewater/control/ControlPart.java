@@ -107,6 +107,11 @@ public final class ControlPart implements AutoCloseable {
         link.reportLoad(Load.of(rowsPerSecond));
     }
 
+    /** Says whether this node cannot do a leader's work. While most others can, they take its leaderships and committing. */
+    public void reportImpaired(boolean impaired) {
+        link.reportImpaired(impaired);
+    }
+
     public Description describe() {
         ClusterState state = link.state();
         return new Description(

@@ -102,6 +102,10 @@ public final class LogPart implements AutoCloseable {
         return hot;
     }
 
+    public boolean isDiskFull() {
+        return disk.isFull();
+    }
+
     public SealSource sealSource() {
         return hot;
     }

@@ -19,6 +19,7 @@ import io.tidewater.server.http.SqlEndpoint;
 import io.tidewater.server.http.StageEndpoints;
 import io.tidewater.server.http.WriteEndpoints;
 import io.tidewater.server.observe.ClusterTables;
+import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.route.LeaderRouter;
@@ -141,6 +142,11 @@ public final class Node implements AutoCloseable {
                 new LoadMeter(cluster, log.hotTier(), control::reportLoad),
                 0,
                 LoadMeter.PERIOD_MILLIS,
+                TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(
+                new Impairment(store::isKnownDown, log::isDiskFull, control::reportImpaired),
+                0,
+                Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
         Tables tables = new Tables(cluster);
         LeaderRouter router = new LeaderRouter(cluster, timer);

@@ -79,6 +79,10 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void start(int node) {
+        start(node, Map.of());
+    }
+
+    void start(int node, Map<String, String> ownSettings) {
         Map<String, String> values = new HashMap<>(Map.of(
                 "node.id", id(node),
                 "node.dir", directory.resolve(id(node)).toString(),
@@ -93,6 +97,7 @@ final class InProcessCluster implements AutoCloseable {
                 "store.access_key", "access",
                 "store.secret_key", "secret"));
         values.putAll(settings);
+        values.putAll(ownSettings);
         nodes[node] = Node.start(values, catalogForQueries);
     }
 

@@ -36,6 +36,7 @@ public final class Rehearsal implements Controller.Effects {
                             controller.state().version(),
                             true,
                             false,
+                            false,
                             List.of(),
                             List.of(),
                             List.of(),

@@ -127,6 +127,7 @@ final class Roster implements Health {
             changed |= before == null
                     || before.caughtUp() != report.caughtUp()
                     || before.leaving() != report.leaving()
+                    || before.impaired() != report.impaired()
                     || !report.started().isEmpty()
                     || !report.exhausted().isEmpty();
             if (report.load() != null && report.version() == state.version()) {
@@ -163,6 +164,12 @@ final class Roster implements Health {
 
     /** Writes the verdicts, and what the nodes say of themselves, into the members. */
     void updateMembers(Draft draft) {
+        // When many are impaired, as in an outage of the store, moving work would help nobody.
+        long impaired = contacts.values().stream()
+                .map(Contact::report)
+                .filter(report -> report != null && report.impaired())
+                .count();
+        boolean relievesImpaired = 3 * impaired <= contacts.size();
         draft.members().replaceAll((nodeId, member) -> {
             Contact contact = contacts.get(nodeId);
             if (contact == null || member.state() == Member.State.GONE) {
@@ -172,7 +179,9 @@ final class Roster implements Health {
             if (report == null) {
                 return contact.isDown() ? Members.with(member, Member.State.DOWN, false) : member;
             }
-            boolean leaving = report.leaving() || draft.ledger().draining().contains(nodeId);
+            boolean leaving = report.leaving()
+                    || (report.impaired() && relievesImpaired)
+                    || draft.ledger().draining().contains(nodeId);
             return Members.with(member, leaving ? Member.State.LEAVING : Member.State.UP, report.caughtUp());
         });
     }

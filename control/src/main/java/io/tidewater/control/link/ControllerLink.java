@@ -199,6 +199,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         tell(current -> current.setCaughtUp(caughtUp));
     }
 
+    public void reportImpaired(boolean impaired) {
+        tell(current -> current.setImpaired(impaired));
+    }
+
     public void reportLoad(Load load) {
         tell(current -> {
             current.setLoad(load);

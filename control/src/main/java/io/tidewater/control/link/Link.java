@@ -30,6 +30,7 @@ public final class Link {
     private ControlState state = ControlState.EMPTY;
     private boolean caughtUp;
     private boolean leaving;
+    private boolean impaired;
     private @Nullable Load unreportedLoad;
 
     public Link(String nodeId, long runId) {
@@ -92,6 +93,13 @@ public final class Link {
         return changed;
     }
 
+    /** Returns whether that is news. */
+    public boolean setImpaired(boolean value) {
+        boolean changed = impaired != value;
+        impaired = value;
+        return changed;
+    }
+
     public void setLoad(Load load) {
         unreportedLoad = load;
     }
@@ -121,6 +129,7 @@ public final class Link {
                 state.version(),
                 caughtUp,
                 leaving,
+                impaired,
                 List.copyOf(suspectedAtMillis.keySet()),
                 group(started),
                 group(exhausted),

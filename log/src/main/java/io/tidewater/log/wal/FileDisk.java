@@ -93,6 +93,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
+    /** Whether the last attempt to add a file failed. */
+    public boolean isFull() {
+        return full;
+    }
+
     @Override
     public void sync(Runnable work, Runnable done) {
         syncs.execute(() -> perform(work, done));

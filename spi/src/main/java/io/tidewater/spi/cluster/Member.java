@@ -26,7 +26,7 @@ public record Member(
 
     public enum State {
         UP,
-        /** Running, but giving up its leaderships: it is about to stop, or is being drained. */
+        /** Running, but giving up its leaderships: it is about to stop, is being drained, or cannot do the work. */
         LEAVING,
         /** Not answering. It may come back. */
         DOWN,
