@@ -22,9 +22,13 @@ was a tenth of the time; half went to fetching each group's rows and handing val
 over a group's rows still stalled on cache misses behind a branch that depends on the group's size. Reading rows in order and
 scattering into the groups is both simpler and faster.
 
-**Why a second implementation is acceptable.** `Rollup` is chosen by looking at the SQL that DuckDB would run, takes only shapes
+**Why a second implementation is acceptable.** `RadixRollup` is chosen by looking at the SQL that DuckDB would run, takes only shapes
 on a short list, and declines at run time if the keys do not pack into 63 bits or a sum could overflow. `ViewKindTest` compares
 both paths with the plain definition. It also saves a statement in every read, for the rows that no piece covers yet.
+
+Scans have a Java rollup of their own, `parquet.Rollup`, which may give a group several times and in no order. A piece needs
+each group once and in order, and must merge its own 128-bit sums. The two were written at the same time and have not been
+compared; one could probably be built on the other.
 
 **Only reasoned about.** Leaving steps unordered would save the sort, but then a read of the last 30 minutes would scan every
 late row of the last 30 s. Merging large steps in tiers before saving them would group each row twice more for no gain, so only

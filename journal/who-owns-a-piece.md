@@ -25,6 +25,13 @@ manifest then asked for them, and the node would fetch them back from the store 
 its share of a plan stale returns its manifest and reads nothing. We found this by reading the code after a run showed view reads
 with a p99 of 600 to 750 ms beside key lookups at 110 to 180 ms; the machine was too busy to prove that it was the cause.
 
+**A test of damaged pieces found a gap.** When a piece is lost, the manifest starts again from nothing. Leaders learned manifests
+only from their own commits, so an idle one never heard, and reads of its partitions stayed raw. It now reloads when a read
+shows that the coordinator has a newer boundary.
+
+**That the fault test can fail** was checked by breaking the code three ways: saving rows that are not durable, using pieces that
+pass the cut, and leaving out the bucket across a retention floor. It caught each.
+
 **Measured** on three nodes with 30M rows, on a shared machine at a load of about 60 on 32 cores:
 
 | | |

@@ -27,6 +27,8 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** That pieces really spare the work, from CREATE to DROP. */
 class DerivedLifecycleTest {
@@ -136,8 +138,10 @@ class DerivedLifecycleTest {
         assertThat(table.queriedRows).hasValue(0);
     }
 
-    @Test
-    void rebuildsWhenAPieceIsLostFromTheStore() {
+    /** The offset is that of a flipped bit in the header, in a column or, from the end, in the footer; 0 deletes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12, 200, -30})
+    void rebuildsWhenAPieceIsLostOrDamagedInTheStore(int offset) {
         start(List.of(PER_MINUTE), List.of());
         write(6, 100);
         awaitSaved(PER_MINUTE.id());
@@ -145,7 +149,14 @@ class DerivedLifecycleTest {
         cluster.running().forEach(cluster::kill);
         List<String> pieces =
                 cluster.objects().stream().filter(key -> key.endsWith(".piece")).toList();
-        cluster.store.delete(pieces, Deadline.afterMillis(1_000));
+        Deadline deadline = Deadline.afterMillis(1_000);
+        for (String key : pieces) {
+            byte[] bytes =
+                    cluster.store.get(key, deadline).orElseThrow().bytes().clone();
+            bytes[Math.floorMod(offset, bytes.length)] ^= 0x40;
+            cluster.store.put(key, bytes, deadline);
+        }
+        cluster.store.delete(offset == 0 ? pieces : List.of(), deadline);
         StageCluster.NODES.forEach(cluster::start);
         cluster.awaitCaughtUp(PER_MINUTE.id());
 

@@ -25,6 +25,7 @@ record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) impl
 
     @Override
     public Lease open(String key, long sizeBytes, Deadline deadline) {
+        long fetchedBytes = files.containsKey(key) ? 0 : sizeBytes;
         Path path = files.computeIfAbsent(key, _ -> {
             try {
                 return Files.write(scratchFile(), store.getRange(key, 0, (int) sizeBytes, deadline));
@@ -32,7 +33,7 @@ record FolderCache(Path folder, ObjectStore store, Map<String, Path> files) impl
                 throw new UncheckedIOException(e);
             }
         });
-        return new Copy(path, 0);
+        return new Copy(path, fetchedBytes);
     }
 
     @Override

@@ -17,7 +17,6 @@ import io.tidewater.query.stage.Selection;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexKind implements PieceKind {
     private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20);
-    private static final long MAX_HEAP_MERGE_BYTES = 8 << 20;
+    private static final long MAX_HEAP_MERGE_BYTES = 24 << 20;
 
     private final Engine engine;
     private final int textFieldId;
@@ -98,11 +97,8 @@ public final class IndexKind implements PieceKind {
     /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
     @Override
     public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
-        long splitBytes = pieces.stream()
-                .flatMap(piece -> piece.sections().values().stream())
-                .mapToLong(MemorySegment::byteSize)
-                .sum();
-        try (SplitWriter split = new SplitWriter(splitBytes <= MAX_HEAP_MERGE_BYTES ? null : out.scratchPath())) {
+        long bytes = pieces.stream().mapToLong(Piece::sizeBytes).sum();
+        try (SplitWriter split = new SplitWriter(bytes <= MAX_HEAP_MERGE_BYTES ? null : out.scratchPath())) {
             pieces.forEach(out::addAll);
             split.addAll(pieces.stream().map(Split::of).toList());
             split.finish(out);

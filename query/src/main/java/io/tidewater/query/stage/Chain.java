@@ -80,13 +80,15 @@ final class Chain {
         return dropped;
     }
 
-    /** Lets go of all from the first piece with rows of another partition: a piece cannot be taken apart. */
+    /** Lets go of all from the first piece that is damaged or has rows of another partition: a piece cannot be taken apart. */
     List<Piece> keepOnly(IntPredicate partitions) {
         ends = base.clone();
         int kept = 0;
         for (; kept < links.size(); kept++) {
             PositionRanges ranges = links.get(kept).piece.ranges();
-            if (ranges.onlyPartitions(partitions).size() != ranges.size() || !advance(ends, ranges)) {
+            if (links.get(kept).piece.isDamaged()
+                    || ranges.onlyPartitions(partitions).size() != ranges.size()
+                    || !advance(ends, ranges)) {
                 break;
             }
         }

@@ -17,14 +17,19 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a view or index made of exactly the rows in some position ranges: immutable, on the heap or in a mapped file.
  * Any thread may read it while it holds a reference, which it takes with {@link #retain} and gives up with {@link #close}.
+ *
+ * <p>Bytes are checked against their checksums when they are first read, a column at a time, so that a search does not
+ * pay for the texts that it leaves alone.
  *
  * <pre>
  * blocks: column batches, each at a multiple of 8
@@ -38,10 +43,14 @@ public final class Piece implements AutoCloseable {
     static final int MAGIC = 'T' | 'W' << 8 | 'P' << 16 | 'C' << 24;
     static final int TRAILER_BYTES = 16;
 
-    /** Some of a piece's rows. Rows are numbered through the piece, from 0. */
-    public record Block(long offset, int sizeBytes, int firstRow, int rowCount, Bounds bounds) {}
+    /**
+     * Some of a piece's rows. Rows are numbered through the piece, from 0.
+     *
+     * @param checksums CRC32C of each of the batch's {@link #part parts}
+     */
+    public record Block(long offset, int sizeBytes, int firstRow, int rowCount, Bounds bounds, int[] checksums) {}
 
-    record Section(long offset, long sizeBytes) {}
+    record Section(long offset, long sizeBytes, int checksum) {}
 
     /**
      * @param floorMicros rows below this retention floor may be missing
@@ -60,39 +69,48 @@ public final class Piece implements AutoCloseable {
     private final Runnable free;
     private final Footer footer;
     private final AtomicInteger references = new AtomicInteger(1);
+    private final Runnable onDamage;
+
+    /** By block, the columns that have passed their check, with the header first. A lost update only repeats one. */
+    private final Map<Long, boolean[]> verified = new ConcurrentHashMap<>();
+
+    private volatile boolean damaged;
     private @Nullable Closeable attachment;
 
-    private Piece(MemorySegment bytes, @Nullable Path file, @Nullable Footer known, Runnable free) {
+    private Piece(MemorySegment bytes, @Nullable Path file, @Nullable Footer known, Runnable free, Runnable onDamage) {
         this.bytes = bytes;
         this.file = file;
-        this.footer = known == null ? readFooter(bytes) : known;
         this.free = free;
+        this.onDamage = onDamage;
+        this.footer = known == null ? readFooter() : known;
     }
 
     static Piece onHeap(byte[] bytes, Footer footer) {
-        return new Piece(MemorySegment.ofArray(bytes), null, footer, () -> {});
+        return new Piece(MemorySegment.ofArray(bytes), null, footer, () -> {}, () -> {});
     }
 
     /**
+     * @param onDamage runs when some bytes fail their check, before the read fails with UNAVAILABLE
      * @param known the footer, if the caller has just written it
      * @param release runs once the file is no longer used, or cannot be read
      */
     @SuppressWarnings("MustBeClosedChecker") // The last reference closes the arena.
-    static Piece map(Path file, @Nullable Footer known, Runnable release) {
+    static Piece map(Path file, @Nullable Footer known, Runnable release, Runnable onDamage) {
         Arena arena = Arena.ofShared();
         Runnable free = () -> {
             arena.close();
             release.run();
         };
         try (FileChannel channel = FileChannel.open(file)) {
-            return new Piece(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), file, known, free);
+            return new Piece(
+                    channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), file, known, free, onDamage);
         } catch (IOException | RuntimeException e) {
             free.run();
             throw e instanceof IOException failure ? new UncheckedIOException(failure) : TidewaterException.from(e);
         }
     }
 
-    private static Footer readFooter(MemorySegment bytes) {
+    private Footer readFooter() {
         long trailer = bytes.byteSize() - TRAILER_BYTES;
         if (trailer < 0 || bytes.get(ColumnBatch.INT, trailer + 12) != MAGIC) {
             throw damaged();
@@ -104,22 +122,38 @@ public final class Piece implements AutoCloseable {
         if (length < 0 || length > trailer) {
             throw damaged();
         }
-        byte[] footer = bytes.asSlice(trailer - length, length).toArray(ValueLayout.JAVA_BYTE);
-        if (checksum(footer) != bytes.get(ColumnBatch.INT, trailer + 4)) {
+        MemorySegment encoded = bytes.asSlice(trailer - length, length);
+        verify(encoded, bytes.get(ColumnBatch.INT, trailer + 4));
+        return Records.fromBytes(encoded.toArray(ValueLayout.JAVA_BYTE), Footer.class);
+    }
+
+    private TidewaterException damaged() {
+        damaged = true;
+        onDamage.run();
+        return new TidewaterException(ErrorCode.UNAVAILABLE, "A piece of a view or index is damaged");
+    }
+
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    private void verify(MemorySegment part, int expected) {
+        if (checksum(part) != expected) {
             throw damaged();
         }
-        return Records.fromBytes(footer, Footer.class);
     }
 
-    /** A damaged piece is as good as a missing one, and is replaced in the same way. */
-    private static TidewaterException damaged() {
-        return new TidewaterException(ErrorCode.NOT_FOUND, "A piece is damaged");
-    }
-
-    static int checksum(byte[] bytes) {
+    static int checksum(MemorySegment part) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes);
+        crc.update(part.asByteBuffer());
         return (int) crc.getValue();
+    }
+
+    /** A batch's parts are its header, which is part 0, and then each column's body. */
+    static MemorySegment part(ColumnBatch batch, int columnCount, int part) {
+        long start = part == 0 ? 0 : batch.column(part - 1).bodyOffset();
+        long end = part == columnCount ? batch.sizeBytes() : batch.column(part).bodyOffset();
+        return batch.bytes().asSlice(start, end - start);
     }
 
     public PositionRanges ranges() {
@@ -138,7 +172,7 @@ public final class Piece implements AutoCloseable {
         return footer.bounds();
     }
 
-    long sizeBytes() {
+    public long sizeBytes() {
         return bytes.byteSize();
     }
 
@@ -155,14 +189,38 @@ public final class Piece implements AutoCloseable {
 
     /** Valid only while the caller holds its reference. */
     public ColumnBatch read(Block block) {
-        return new ColumnBatch(bytes.asSlice(block.offset(), block.sizeBytes()));
+        return read(block, _ -> true);
     }
 
-    /** Valid only while the caller holds its reference. */
+    /** The caller must not look at the values of other fields, which are not checked. */
+    ColumnBatch read(Block block, IntPredicate fields) {
+        ColumnBatch batch = new ColumnBatch(bytes.asSlice(block.offset(), block.sizeBytes()));
+        if (file == null) {
+            return batch;
+        }
+        int[] checksums = block.checksums();
+        boolean[] done = verified.computeIfAbsent(block.offset(), _ -> new boolean[checksums.length]);
+        for (int part = 0; part < checksums.length; part++) {
+            if (!done[part] && (part == 0 || fields.test(batch.fieldId(part - 1)))) {
+                try {
+                    verify(part(batch, checksums.length - 1, part), checksums[part]);
+                } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+                    throw damaged();
+                }
+                done[part] = true;
+            }
+        }
+        return batch;
+    }
+
+    /** Each call checks them all. They are valid only while the caller holds its reference. */
     public Map<String, MemorySegment> sections() {
         Map<String, MemorySegment> slices = new HashMap<>();
-        footer.sections()
-                .forEach((name, section) -> slices.put(name, bytes.asSlice(section.offset(), section.sizeBytes())));
+        footer.sections().forEach((name, section) -> {
+            MemorySegment slice = bytes.asSlice(section.offset(), section.sizeBytes());
+            verify(slice, section.checksum());
+            slices.put(name, slice);
+        });
         return slices;
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class PieceCursor implements AutoCloseable {
     /** @param only null for the whole piece */
     private record Part(Supplier<Piece> open, @Nullable PositionRanges only) {}
 
+    private final Stage stage;
     private final ReadProtocol.Open request;
     private final Function<Manifest.Entry, Piece> openSaved;
     private final Function<Piece, Candidates> finder;
@@ -42,6 +44,7 @@ final class PieceCursor implements AutoCloseable {
     /** @param pieceColumns those that the stage's pieces have */
     PieceCursor(Stage stage, List<Column> pieceColumns, SavedPieces saved, ReadProtocol.Open request) {
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
+        this.stage = stage;
         this.request = request;
         this.openSaved = entry -> open(stage, saved, entry, deadline);
         this.finder = stage.kind().finder(request.selection());
@@ -73,7 +76,13 @@ final class PieceCursor implements AutoCloseable {
             after[tail.partition(range)] = tail.after(range);
             through[tail.partition(range)] = tail.through(range);
         }
-        if (manifest.version() > request.manifestVersion() && hasSavedOrMergedSince(after, through)) {
+        boolean boundaryDiffers = IntStream.range(0, tail.size())
+                .anyMatch(range -> manifest.boundary()[tail.partition(range)] != tail.after(range));
+        if (manifest.version() < request.manifestVersion() && boundaryDiffers) {
+            // A leader without new rows commits nothing, so this is how it hears that its pieces must be made again.
+            stage.reloadSoon();
+        }
+        if (manifest.version() > request.manifestVersion() && (boundaryDiffers || hasMergedSince())) {
             ReadProtocol.Page nothing = new ReadProtocol.Page(null, ReadProtocol.NO_MORE);
             return new ReadProtocol.Opened(PositionRanges.EMPTY, PositionRanges.EMPTY, manifest, nothing);
         }
@@ -83,13 +92,8 @@ final class PieceCursor implements AutoCloseable {
         return new ReadProtocol.Opened(savedLeftOut, PositionRanges.between(after, reached), null, next(cursorId));
     }
 
-    /** The chain no longer has what was saved, and replaced pieces have left the cache. */
-    private boolean hasSavedOrMergedSince(long[] after, long[] through) {
-        for (int partition = 0; partition < after.length; partition++) {
-            if (through[partition] > after[partition] && manifest.boundary()[partition] != after[partition]) {
-                return true;
-            }
-        }
+    /** Replaced pieces have left the cache, and fetching them back would stall the read. */
+    private boolean hasMergedSince() {
         Set<String> keys = manifest.keys();
         return !request.saved().stream().allMatch(piece -> keys.contains(piece.key()));
     }

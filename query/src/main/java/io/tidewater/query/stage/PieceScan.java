@@ -39,7 +39,7 @@ final class PieceScan {
             Piece.Block block = piece.blocks().get(nextBlock++);
             if (selection.mayMatch(block.bounds())
                     && candidates.firstFrom(block.firstRow()) < block.firstRow() + block.rowCount()) {
-                ColumnBatch batch = piece.read(block);
+                ColumnBatch batch = piece.read(block, this::isRead);
                 rows = rows.length < block.rowCount() ? new int[block.rowCount()] : rows;
                 int count = select(block, batch);
                 for (int index = 0; count > 0 && index < out.columnCount(); index++) {
@@ -49,6 +49,10 @@ final class PieceScan {
             }
         }
         return false;
+    }
+
+    private boolean isRead(int fieldId) {
+        return selection.reads(fieldId) || (only != null && fieldId < Column.FIRST_USER_FIELD_ID);
     }
 
     private int select(Piece.Block block, ColumnBatch batch) {

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -20,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes one {@link Piece}: rows first, then sections. A small one stays on the heap. One thread uses it. */
@@ -85,8 +88,9 @@ public final class PieceWriter implements AutoCloseable {
     public void addSection(String name, Content content) throws IOException {
         endBlock();
         long offset = output.position;
-        content.writeTo(output);
-        sections.put(name, new Piece.Section(offset, output.position - offset));
+        CRC32C crc = new CRC32C();
+        content.writeTo(new CheckedOutputStream(output, crc));
+        sections.put(name, new Piece.Section(offset, output.position - offset, (int) crc.getValue()));
     }
 
     /** See {@link Piece.Footer}. The caller owns the piece. */
@@ -100,7 +104,7 @@ public final class PieceWriter implements AutoCloseable {
         output.write(ByteBuffer.allocate(Piece.TRAILER_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .putInt(encoded.length)
-                .putInt(Piece.checksum(encoded))
+                .putInt(Piece.checksum(MemorySegment.ofArray(encoded)))
                 .putInt(Piece.FORMAT_VERSION)
                 .putInt(Piece.MAGIC)
                 .array());
@@ -110,7 +114,7 @@ public final class PieceWriter implements AutoCloseable {
         }
         output.target.close();
         output.file = null;
-        return Piece.map(file, footer, () -> delete(file));
+        return Piece.map(file, footer, () -> delete(file), () -> {});
     }
 
     private void endBlock() {
@@ -126,7 +130,11 @@ public final class PieceWriter implements AutoCloseable {
     }
 
     private void writeBlock(ColumnBatch rows) {
-        blocks.add(new Piece.Block(output.position, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows)));
+        int[] checksums = IntStream.rangeClosed(0, columns.size())
+                .map(part -> Piece.checksum(Piece.part(rows, columns.size(), part)))
+                .toArray();
+        blocks.add(new Piece.Block(
+                output.position, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
         try {
             output.write(rows.bytes().toArray(ValueLayout.JAVA_BYTE));

@@ -1,6 +1,8 @@
 package io.tidewater.query.stage;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
@@ -11,12 +13,14 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Moves pieces to the store and back through the file cache, and keeps those in use open. Any thread may call. */
 final class SavedPieces implements AutoCloseable {
-    private static final long IDLE_MILLIS = 20_000;
+    private static final long IDLE_MILLIS = 300_000;
     private static final int MAX_OPEN = 1_024;
     private static final long UPLOAD_MILLIS = 120_000;
 
@@ -31,6 +35,7 @@ final class SavedPieces implements AutoCloseable {
     /** By key, least recently used first. */
     private final Map<String, Open> open = new LinkedHashMap<>();
 
+    private final Set<String> damagedInStore = ConcurrentHashMap.newKeySet();
     private long openBytes;
 
     SavedPieces(Neighbours parts, Workers workers) {
@@ -54,14 +59,23 @@ final class SavedPieces implements AutoCloseable {
         return new Manifest.Entry(key, piece.sizeBytes(), nodeId, piece.bounds());
     }
 
-    /** The caller closes the piece. It fails with NOT_FOUND if the object is gone or damaged. */
+    /** The caller closes the piece. It fails with NOT_FOUND if the object is gone, or a fresh copy of it proved damaged. */
     Piece open(Manifest.Entry entry, Deadline deadline) {
         Piece known = use(entry.key(), null);
         if (known != null) {
             return known;
         }
+        if (damagedInStore.remove(entry.key())) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
+        }
         FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
-        Piece piece = Piece.map(lease.path(), null, lease::close);
+        Piece piece = Piece.map(lease.path(), null, lease::close, () -> {
+            if (lease.fetchedBytes() > 0) {
+                damagedInStore.add(entry.key());
+            }
+            forget(entry);
+        });
         Piece raced = use(entry.key(), piece);
         trim(IDLE_MILLIS);
         closingIdle.wakeAfter(IDLE_MILLIS);
@@ -72,7 +86,7 @@ final class SavedPieces implements AutoCloseable {
         return raced;
     }
 
-    /** Gives back the local disk of a piece that has been replaced, once its readers are done. */
+    /** Gives back the local disk of a piece that has been replaced or is damaged, once its readers are done. */
     void forget(Manifest.Entry entry) {
         Open known;
         synchronized (this) {

@@ -16,6 +16,12 @@ public record Selection(
         List<ColumnFilter> filters,
         Expiry expiry,
         @Nullable String search) {
+    boolean reads(int fieldId) {
+        return fieldId == expiry.fieldId()
+                || columns.stream().anyMatch(column -> column.fieldId() == fieldId)
+                || filters.stream().anyMatch(filter -> filter.fieldId() == fieldId);
+    }
+
     boolean mayMatch(Bounds bounds) {
         return bounds.mayMatch(filters) && !expiry.removesAll(bounds);
     }

@@ -3,6 +3,7 @@ package io.tidewater.query.stage;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -60,7 +61,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         this.following = new Duty("Updating " + name, workers, stepMillis, follower);
         this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
         this.shortening = new Duty("Merging new pieces of " + name, workers, upkeepMillis, keeper::shortenChain);
-        this.saving = new Duty("Saving " + name, workers, upkeepMillis, keeper::save);
+        this.saving = new Duty("Saving " + name, workers, upkeepMillis, () -> save(keeper));
         this.merging = new Duty("Merging saved pieces of " + name, workers, upkeepMillis, keeper::mergeSaved);
         this.collecting = new Duty("Deleting old pieces of " + name, workers, deleteAfterMillis, collector);
     }
@@ -136,6 +137,17 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     private void committedHere(Manifest manifest) {
         learn(manifest);
         collecting.wakeAfter(deleteAfterMillis);
+    }
+
+    private long save(Keeper keeper) throws IOException {
+        if (state.dropDamaged()) {
+            following.wake();
+        }
+        return keeper.save();
+    }
+
+    void reloadSoon() {
+        loading.wake();
     }
 
     private long load() {

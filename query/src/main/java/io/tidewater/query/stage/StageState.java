@@ -110,6 +110,15 @@ final class StageState {
         return gained;
     }
 
+    /** Returns whether the chain had a damaged piece, whose rows must then be read again. */
+    synchronized boolean dropDamaged() {
+        if (chain.links().stream().noneMatch(link -> link.piece().isDamaged())) {
+            return false;
+        }
+        release(chain.keepOnly(_ -> true));
+        return true;
+    }
+
     synchronized boolean leads(int partition) {
         return ledEpochs[partition] != 0;
     }

@@ -2,7 +2,7 @@ package io.tidewater.query.view;
 
 import java.util.Arrays;
 
-/** What a {@link Rollup} makes of one column in each group. Each gives what the SQL aggregate of its name would. */
+/** What a {@link RadixRollup} makes of one column in each group. Each gives what the SQL aggregate of its name would. */
 enum Fold {
     /** The value that all the group's rows share. */
     KEY,

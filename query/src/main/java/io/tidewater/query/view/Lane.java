@@ -8,7 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** One column of many batches in plain arrays, for a {@link Rollup}. One thread uses it, again and again. */
+/** One column of many batches in plain arrays, for a {@link RadixRollup}. One thread uses it, again and again. */
 final class Lane {
     /** Each row's value: a whole number, the low half of a wide decimal, or the bits of a double. A null is 0. */
     long[] words = new long[0];

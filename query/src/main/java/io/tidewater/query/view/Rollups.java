@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the statements of a view that a {@link Rollup} can run. Anything not known to be the same stays with DuckDB. */
+/** Recognizes the statements of a view that a {@link RadixRollup} can run. Anything not known to be the same stays with DuckDB. */
 final class Rollups {
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
@@ -26,7 +26,7 @@ final class Rollups {
     }
 
     /** @param select gives the layout's stored columns from the inputs, which are the table's or those same columns */
-    static @Nullable Rollup recognize(Select select, List<Column> inputs, ViewLayout layout) {
+    static @Nullable RadixRollup recognize(Select select, List<Column> inputs, ViewLayout layout) {
         boolean plain = select.where() == null
                 && select.from() instanceof Relation.Table
                 && inputs.stream().allMatch(Rollups::isLoadable);
@@ -38,22 +38,22 @@ final class Rollups {
                 && (Lane.isOneWord(column.type()) || column.type().kind() == ColumnType.Kind.DECIMAL);
     }
 
-    private @Nullable Rollup recognize(Select select) {
+    private @Nullable RadixRollup recognize(Select select) {
         List<Column> columns = layout.stored().partialColumns();
-        List<Rollup.Output> outputs = new ArrayList<>();
+        List<RadixRollup.Output> outputs = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
             Expr value = select.items().get(index).value();
             // Each item is cast to its column's type.
             value = value instanceof Expr.Cast cast ? cast.value() : value;
             Column column = columns.get(index);
-            Rollup.Output output = index < layout.stored().keyCount() ? key(value, column) : state(value, column);
+            RadixRollup.Output output = index < layout.stored().keyCount() ? key(value, column) : state(value, column);
             if (output == null) {
                 return null;
             }
             outputs.add(output);
         }
         ViewLayout.TimeKey key = layout.timeKey();
-        return new Rollup(inputs, outputs, key == null || !isRounded(key) ? null : time(key));
+        return new RadixRollup(inputs, outputs, key == null || !isRounded(key) ? null : time(key));
     }
 
     /** Buckets that divide a day start at midnight, and so at multiples of their width, whichever function makes them. */
@@ -61,31 +61,32 @@ final class Rollups {
         return key.widthMicros() == 0 || DAY_MICROS % key.widthMicros() == 0;
     }
 
-    private Rollup.Time time(ViewLayout.TimeKey key) {
-        return new Rollup.Time(layout.stored().partialColumns().indexOf(key.column()), key.step(), key.windowBits());
+    private RadixRollup.Time time(ViewLayout.TimeKey key) {
+        return new RadixRollup.Time(
+                layout.stored().partialColumns().indexOf(key.column()), key.step(), key.windowBits());
     }
 
-    private Rollup.@Nullable Output key(Expr value, Column column) {
+    private RadixRollup.@Nullable Output key(Expr value, Column column) {
         ViewLayout.TimeKey time = layout.timeKey();
         boolean isBucket = time != null && time.column().equals(column) && isRounded(time);
         int input = indexOf(isBucket && value instanceof Expr.Call rounding ? rounding.argument(1) : value);
         boolean fits = input >= 0
                 && Bounds.areKeptFor(column.type())
                 && inputs.get(input).type().equals(column.type());
-        return fits ? new Rollup.Output(column, Fold.KEY, input) : null;
+        return fits ? new RadixRollup.Output(column, Fold.KEY, input) : null;
     }
 
-    private Rollup.@Nullable Output state(Expr value, Column column) {
+    private RadixRollup.@Nullable Output state(Expr value, Column column) {
         if (value instanceof Expr.Operation(Operator operator, List<Expr> operands)
                 && operator == Operator.COALESCE
                 && operands.getLast().equals(Expr.Literal.of(0))
                 && operands.getFirst() instanceof Expr.Call sum
                 && sum.equals(Expr.Call.of("sum", Expr.Name.of("partial", column.name())))
                 && column.type().equals(ColumnType.BIGINT)) {
-            return new Rollup.Output(column, Fold.SUM_OF_COUNTS, indexOf(sum.argument(0)));
+            return new RadixRollup.Output(column, Fold.SUM_OF_COUNTS, indexOf(sum.argument(0)));
         }
         if (value.equals(Expr.Call.of("count_star"))) {
-            return new Rollup.Output(column, Fold.COUNT_ROWS, -1);
+            return new RadixRollup.Output(column, Fold.COUNT_ROWS, -1);
         }
         if (!(value instanceof Expr.Call call)
                 || call.arguments().size() != 1
@@ -95,7 +96,7 @@ final class Rollups {
         }
         int input = indexOf(call.argument(0));
         Fold fold = fold(call.name(), inputs.get(input).type(), column.type());
-        return fold == null ? null : new Rollup.Output(column, fold, input);
+        return fold == null ? null : new RadixRollup.Output(column, fold, input);
     }
 
     private static @Nullable Fold fold(String aggregate, ColumnType from, ColumnType to) {

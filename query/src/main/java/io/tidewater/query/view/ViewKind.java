@@ -39,7 +39,7 @@ public final class ViewKind implements PieceKind {
      * @param sql printed once, because the engine finds prepared statements by their text
      * @param rollup the same statement without DuckDB, if it is simple enough
      */
-    private record Step(String sql, @Nullable Rollup rollup) {}
+    private record Step(String sql, @Nullable RadixRollup rollup) {}
 
     private record Compiled(ViewLayout layout, Step build, Step merge) {}
 
@@ -94,12 +94,12 @@ public final class ViewKind implements PieceKind {
 
     /** Makes the stored columns from the table's, if the view is simple enough. */
     @Nullable
-    Rollup buildRollup() {
+    RadixRollup buildRollup() {
         return compiled().build.rollup;
     }
 
     @Nullable
-    Rollup mergeRollup() {
+    RadixRollup mergeRollup() {
         return compiled().merge.rollup;
     }
 
@@ -126,7 +126,7 @@ public final class ViewKind implements PieceKind {
 
     @Override
     public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
-        Rollup rollup = buildRollup();
+        RadixRollup rollup = buildRollup();
         boolean done = rollup != null
                 && rows instanceof Input.TableRows live
                 && live.files().isEmpty()
@@ -153,7 +153,7 @@ public final class ViewKind implements PieceKind {
     }
 
     private void mergeRows(List<HotBatch> partials, PieceWriter out, Deadline deadline) {
-        Rollup rollup = mergeRollup();
+        RadixRollup rollup = mergeRollup();
         if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, true, out::addInOrder))) {
             run(
                     compiled().merge.sql,

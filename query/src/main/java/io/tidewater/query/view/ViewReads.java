@@ -60,7 +60,7 @@ public final class ViewReads implements Views {
     }
 
     private static RawRows.Shortcut shortcut(ViewKind kind) {
-        Rollup rollup = kind.buildRollup();
+        RadixRollup rollup = kind.buildRollup();
         ViewLayout layout = kind.layout();
         if (rollup == null || !layout.shown().equals(layout.stored().partialColumns())) {
             return RawRows.Shortcut.NONE;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The commonest kind of GROUP BY, run without DuckDB: whole-number keys and a bucket of time, with counts, sums and extremes
  * of plain columns. It gives the rows that the SQL would, or declines. Any thread may call.
  */
-final class Rollup {
+final class RadixRollup {
     /** With at most this many rows, values whose high half is below the limit cannot sum to more than 38 digits. */
     private static final int MAX_ROWS = 1 << 21;
 
@@ -47,7 +47,7 @@ final class Rollup {
     /** A step's arrays are large enough that the collector would give each a region of its own. */
     private final AtomicReference<@Nullable SoftReference<Workspace>> idle = new AtomicReference<>();
 
-    Rollup(List<Column> inputs, List<Output> outputs, @Nullable Time time) {
+    RadixRollup(List<Column> inputs, List<Output> outputs, @Nullable Time time) {
         this.inputs = inputs;
         this.outputs = outputs;
         this.time = time;
