@@ -38,10 +38,12 @@ final class Readings {
     static final ViewDefinition PER_MINUTE = view(
             101,
             "SELECT date_trunc('minute', ts) AS minute, feeder, sum(wh) AS wh, count(*) AS n FROM readings GROUP BY 1, 2");
+    /** A variance of whole numbers times the count squared is whole, so it can be compared exactly. */
     static final ViewDefinition PER_FEEDER = view(102, """
             SELECT feeder, max(ts) AS latest, min(note) FILTER (wh > 0) AS note, count(DISTINCT wh % 5) AS kinds,
-                arg_max(feeder, ts) AS last, round(var_pop(wh % 100), 4) AS spread
+                arg_max(feeder, ts) AS last, round(var_pop(wh % 100) * count(*) * count(*))::BIGINT AS spread
             FROM readings WHERE wh IS NOT NULL GROUP BY ALL HAVING count(*) > 1""");
+
     static final ViewDefinition TOTAL = view(103, "SELECT count(*) AS n, sum(wh) AS wh FROM readings");
     static final ViewDefinition NOTHING =
             view(104, "SELECT note, count(*) AS n FROM readings WHERE feeder < 0 GROUP BY note");
