@@ -7,6 +7,7 @@ import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,7 +32,9 @@ public abstract class BenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec command;
 
-    @Parameters(paramLabel = "WORKLOAD", description = "halyard, halyard-burst, large, small, or a workload file.")
+    @Parameters(
+            paramLabel = "WORKLOAD",
+            description = "halyard, halyard-burst, large, small, bulk, or a workload file.")
     private String workloadName;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: the workload's.")
@@ -51,6 +54,13 @@ public abstract class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--warmup", paramLabel = "S", description = "Seconds of load before measuring. Default: 0.")
     private int warmupSeconds;
+
+    @Option(
+            names = "--give-up",
+            paramLabel = "S",
+            description =
+                    "Drops a batch that is not written within S seconds. The audit then requires it to be absent.")
+    private @Nullable Integer giveUpSeconds;
 
     @Option(names = "--no-reads", description = "Leaves out the workload's reads. The audit still runs.")
     private boolean noReads;
@@ -94,9 +104,10 @@ public abstract class BenchCommand implements Callable<Integer> {
             out.flush();
         };
         long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(1_000_000_000);
+        Duration giveUp = giveUpSeconds == null ? null : Duration.ofSeconds(giveUpSeconds);
         Report report;
         long warmupRows = 0;
-        try (Run run = new Run(target(), workload, shard, runSeed, threads, log)) {
+        try (Run run = new Run(target(), workload, shard, runSeed, threads, giveUp, log)) {
             log.accept(describe(workload, runSeed));
             run.prepare();
             log.accept("Tables: "
@@ -129,6 +140,8 @@ public abstract class BenchCommand implements Callable<Integer> {
         require(rate == null || (rate >= 0 && Double.isFinite(rate)), "--rate cannot be negative");
         require(scale > 0 && Double.isFinite(scale), "--scale must be positive");
         require(warmupSeconds >= 0, "--warmup cannot be negative");
+        require(giveUpSeconds == null || giveUpSeconds > 0, "--give-up must be positive");
+        require(giveUpSeconds == null || !isClosedLoop(), "--give-up cannot be used with --rate 0");
         require(threads > 0, "--threads must be positive");
         require(shard.count() == 1 || seed != null, "--shard needs a --seed, the same for all shards");
         require(shard.count() == 1 || !drop, "--drop cannot be used with --shard");

@@ -34,7 +34,7 @@ record Figures(Scoreboard board, ServerUsage usage, boolean drained, int shards)
                 missed.add(name);
             }
         });
-        if (board.unsentRows.sum() > 0) {
+        if (board.unsentRows.sum() + board.givenUpRows.sum() > 0) {
             missed.add("rate");
         }
         if (board.durableLagGrew()) {

@@ -56,11 +56,12 @@ final class Monitor {
             double cpu = usage.cpuSeconds();
             StringBuilder line = new StringBuilder(String.format(
                     Locale.ROOT,
-                    "%4d s %,10.0f rows/s %5.1f cores %d wrong | p99 ms:",
+                    "%4d s %,10.0f rows/s %5.1f cores %d wrong, stall %d ms | p99 ms:",
                     (nanos - board.startNanos) / Timeline.SECOND_NANOS,
                     (rows - rowsBefore) / seconds,
                     (cpu - cpuBefore) / seconds,
-                    verdict.wrongAnswers()));
+                    verdict.wrongAnswers(),
+                    board.takeRecentStallNanos() / 1_000_000));
             board.latencies()
                     .forEach((name, latency) ->
                             line.append(String.format(Locale.ROOT, " %s %.0f", name, latency.takeRecentP99Millis())));

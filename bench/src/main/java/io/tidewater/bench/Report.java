@@ -37,11 +37,12 @@ record Report(Figures figures, Verdict verdict) {
         ServerUsage usage = figures.usage();
         out.println();
         out.println(format(
-                "%,d rows in %.1f s: %,.0f rows/s, with %,d left unsent. The longest stall of a producer was %,.0f ms.",
+                "%,d rows in %.1f s: %,.0f rows/s, with %,d left unsent and %,d given up. The longest stall of a producer was %,.0f ms.",
                 figures.rows(),
                 figures.seconds(),
                 figures.rowsPerSecond(),
                 figures.board().unsentRows.sum(),
+                figures.board().givenUpRows.sum(),
                 stallMillis()));
         out.println(format(
                 "The nodes used %,.1f CPU-seconds%s: %,.0f rows for each. The largest had %,d MiB resident.",
@@ -72,6 +73,7 @@ record Report(Figures figures, Verdict verdict) {
                 .put("right_answers", verdict.rightAnswers())
                 .put("unchecked_answers", verdict.uncheckedAnswers())
                 .put("unsent_rows", figures.board().unsentRows.sum())
+                .put("given_up_rows", figures.board().givenUpRows.sum())
                 .put("seconds", rounded(figures.seconds()))
                 .put("server_cpu_seconds", rounded(figures.usage().cpuSeconds()))
                 .put("server_cpu_complete", figures.usage().isCurrent())

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload: {@link #prepare}, then {@link #load} once or more, then {@link #audit}. One thread calls. */
 final class Run implements AutoCloseable {
@@ -38,6 +39,7 @@ final class Run implements AutoCloseable {
     private final Target target;
     private final Shard shard;
     private final int threads;
+    private final @Nullable Duration giveUp;
     private final Consumer<String> log;
     private final TidewaterClient client;
     private final Tables tables;
@@ -48,17 +50,27 @@ final class Run implements AutoCloseable {
     private final List<Source> sources = new ArrayList<>();
     private Workload workload;
 
-    /** The workload is this shard's share. */
-    Run(Target target, Workload workload, Shard shard, long seed, int threads, Consumer<String> log) {
+    /** The workload is this shard's share. With {@code giveUp}, a batch that is not written in that time is dropped. */
+    Run(
+            Target target,
+            Workload workload,
+            Shard shard,
+            long seed,
+            int threads,
+            @Nullable Duration giveUp,
+            Consumer<String> log) {
         this.target = target;
         this.workload = workload;
         this.shard = shard;
         this.threads = threads;
+        this.giveUp = giveUp;
         this.log = log;
+        // Producers that give up bound their own batches, and must not wait for one another's buffer space.
+        long heapBytes = Runtime.getRuntime().maxMemory();
         client = TidewaterClient.builder(target.addresses())
                 .key(target.key())
                 .threads(threads)
-                .bufferBytes(Math.min(BUFFER_BYTES, Runtime.getRuntime().maxMemory() / 8))
+                .bufferBytes(giveUp == null ? Math.min(BUFFER_BYTES, heapBytes / 8) : heapBytes / 2)
                 .build();
         tables = new Tables(client, shard, seed);
         storeFaults = new StoreFaults(log);
@@ -86,7 +98,7 @@ final class Run implements AutoCloseable {
             Table table = client.table(spec.name());
             Ledger ledger = new Ledger(table.id(), spec, shard, verdict);
             loads.add(new TableLoad(spec, table, new Pool(spec, random.split()), ledger));
-            sources.addAll(Sources.open(loads.getLast(), shard, random.split()));
+            sources.addAll(Sources.open(loads.getLast(), shard, giveUp, random.split()));
         }
         if (shard.index() == 0) {
             storeFaults.apply(target.storeUrl(), workload.storeFaults());
@@ -104,7 +116,7 @@ final class Run implements AutoCloseable {
 
         List<Task> tasks = new ArrayList<>();
         for (List<Source> share : shareOut(sources)) {
-            Writer writer = new Writer(share, board, readers, random.split());
+            Writer writer = new Writer(share, board, readers, giveUp != null, random.split());
             tasks.add(closedLoop ? writer::runClosedLoop : writer::runOpenLoop);
         }
         for (TableLoad load : loads) {

@@ -10,6 +10,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -28,13 +29,17 @@ final class Scoreboard {
     final long startNanos;
     final long endNanos;
     final LongAdder rows = new LongAdder();
-    /** Rows that were due, but that the generator had no room to send before the end. */
+    /** Rows that were due, but that the generator had no room to send in time. */
     final LongAdder unsentRows = new LongAdder();
+
+    /** Rows that were sent, and then reported as not written. */
+    final LongAdder givenUpRows = new LongAdder();
 
     final LongAccumulator lastAckNanos = new LongAccumulator(Math::max, 0);
     /** The longest that a producer with a batch outstanding heard nothing. */
     final LongAccumulator longestStallNanos = new LongAccumulator(Math::max, 0);
 
+    private final AtomicLong recentStallNanos = new AtomicLong();
     private final Consumer<String> log;
     private final Map<String, Latency> latencies = new LinkedHashMap<>();
     private final AtomicLongArray worstDurableLagByThird = new AtomicLongArray(3);
@@ -80,6 +85,18 @@ final class Scoreboard {
             TidewaterException known = TidewaterException.from(failure);
             log.accept("Failed: %s: %s: %s".formatted(name, known.code(), known.getMessage()));
         }
+    }
+
+    void recordStall(long nanos) {
+        longestStallNanos.accumulate(nanos);
+        if (nanos > recentStallNanos.get()) {
+            recentStallNanos.accumulateAndGet(nanos, Math::max);
+        }
+    }
+
+    /** The longest stall that has ended since this was last called. */
+    long takeRecentStallNanos() {
+        return recentStallNanos.getAndSet(0);
     }
 
     void recordLag(String stage, long atNanos, long lagNanos) {

@@ -3,7 +3,6 @@ package io.tidewater.bench;
 import io.tidewater.bench.rows.RowStream;
 import io.tidewater.bench.rows.Rows;
 import io.tidewater.bench.workload.StreamSpec;
-import io.tidewater.client.Producer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
@@ -17,7 +16,7 @@ final class Source {
     private final RowStream rowStream;
     private final int number;
     /** Several only where it must write to several partitions, since a producer ID has one. */
-    private final List<Producer> producers;
+    private final List<Outlet> outlets;
 
     private final double rowsPerBatch;
     private final long periodNanos;
@@ -25,12 +24,12 @@ final class Source {
     private double rowsOwed;
     private int turn;
 
-    Source(TableLoad load, StreamSpec stream, RowStream rowStream, int number, double rate, List<Producer> producers) {
+    Source(TableLoad load, StreamSpec stream, RowStream rowStream, int number, double rate, List<Outlet> outlets) {
         this.load = load;
         this.stream = stream;
         this.rowStream = rowStream;
         this.number = number;
-        this.producers = producers;
+        this.outlets = outlets;
         rowsPerBatch = stream.rowsPerBatch(rate);
         periodNanos = Math.max(1, (long) (rowsPerBatch / rate * Timeline.SECOND_NANOS));
     }
@@ -58,8 +57,8 @@ final class Source {
         rowStream.fill(rows, number, count, Timeline.toEpochMicros(nanos), random);
     }
 
-    Producer nextProducer() {
-        turn = (turn + 1) % producers.size();
-        return producers.get(turn);
+    Outlet nextOutlet() {
+        turn = (turn + 1) % outlets.size();
+        return outlets.get(turn);
     }
 }

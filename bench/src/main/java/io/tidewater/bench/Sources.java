@@ -3,14 +3,15 @@ package io.tidewater.bench;
 import io.tidewater.bench.rows.RowStream;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.StreamSpec;
-import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.Table;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the producers of a table, each with its own connection. */
 final class Sources {
@@ -18,7 +19,7 @@ final class Sources {
 
     private Sources() {}
 
-    static List<Source> open(TableLoad load, Shard shard, SplittableRandom random) {
+    static List<Source> open(TableLoad load, Shard shard, @Nullable Duration giveUp, SplittableRandom random) {
         List<Source> sources = new ArrayList<>();
         for (StreamSpec stream : load.spec().streams()) {
             RowStream rows = new RowStream(load.spec(), stream, shard, load.pool(), random.split());
@@ -26,15 +27,16 @@ final class Sources {
             IntStream.range(0, stream.producers())
                     .boxed()
                     .gather(Gatherers.mapConcurrent(OPENED_AT_ONCE, number -> {
-                        List<Producer> producers = openProducers(load.table(), stream, shard, number);
-                        return new Source(load, stream, rows, number, rates[number], producers);
+                        List<Outlet> outlets = openOutlets(load.table(), stream, shard, number, giveUp);
+                        return new Source(load, stream, rows, number, rates[number], outlets);
                     }))
                     .forEach(sources::add);
         }
         return sources;
     }
 
-    private static List<Producer> openProducers(Table table, StreamSpec stream, Shard shard, int number) {
+    private static List<Outlet> openOutlets(
+            Table table, StreamSpec stream, Shard shard, int number, @Nullable Duration giveUp) {
         int overall = shard.index() * stream.producers() + number;
         int everyone = shard.count() * stream.producers();
         String name = stream.name() + "-" + overall;
@@ -47,8 +49,8 @@ final class Sources {
                         .toList()
                 : List.of(name);
         return ids.stream()
-                .map(id -> table.producer(
-                        ProducerOptions.named(id).level(stream.level()).ownConnection(true)))
+                .map(id -> ProducerOptions.named(id).level(stream.level()).ownConnection(true))
+                .map(options -> new Outlet(table, giveUp == null ? options : options.deliveryTimeout(giveUp)))
                 .toList();
     }
 

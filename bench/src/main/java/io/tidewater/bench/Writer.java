@@ -2,8 +2,8 @@ package io.tidewater.bench;
 
 import io.tidewater.bench.check.Ledger;
 import io.tidewater.bench.rows.Rows;
-import io.tidewater.client.Producer;
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.WriteAck;
 import java.util.Comparator;
@@ -25,13 +25,16 @@ final class Writer {
     private final List<Source> sources;
     private final Scoreboard board;
     private final Readers readers;
+    private final boolean givesUp;
     private final SplittableRandom random;
     private final IdentityHashMap<TableLoad, Rows> scratch = new IdentityHashMap<>();
 
-    Writer(List<Source> sources, Scoreboard board, Readers readers, SplittableRandom random) {
+    /** One that gives up drops the batches that a producer cannot take or deliver, and goes on with new ones. */
+    Writer(List<Source> sources, Scoreboard board, Readers readers, boolean givesUp, SplittableRandom random) {
         this.sources = sources;
         this.board = board;
         this.readers = readers;
+        this.givesUp = givesUp;
         this.random = random;
         sources.forEach(source -> source.start(board.startNanos, random));
     }
@@ -45,10 +48,14 @@ final class Writer {
             long dueNanos = source.dueNanos();
             int count = source.advance();
             schedule.add(source);
-            if (Timeline.now() > board.endNanos + GRACE_NANOS) {
+            if (count == 0) {
+                continue;
+            }
+            Outlet outlet = source.nextOutlet();
+            if (Timeline.now() > board.endNanos + GRACE_NANOS || (givesUp && !isReadyBy(outlet, dueNanos))) {
                 board.unsentRows.add(count);
-            } else if (count > 0) {
-                send(source, count, dueNanos);
+            } else {
+                send(source, outlet, count, dueNanos);
             }
         }
     }
@@ -60,18 +67,37 @@ final class Writer {
         for (long now = Timeline.now(); now < board.endNanos; now = Timeline.now()) {
             Source source = idle.poll(board.endNanos - now, TimeUnit.NANOSECONDS);
             if (source != null) {
-                send(source, Math.max(1, source.advance()), Timeline.now()).thenRun(() -> idle.add(source));
+                send(source, source.nextOutlet(), Math.max(1, source.advance()), Timeline.now())
+                        .thenRun(() -> idle.add(source));
             }
         }
     }
 
-    private CompletableFuture<WriteAck> send(Source source, int count, long dueNanos) throws InterruptedException {
+    private static boolean isReadyBy(Outlet outlet, long dueNanos) throws InterruptedException {
+        if (outlet.makeReady()) {
+            return true;
+        }
+        Timeline.sleepUntil(dueNanos);
+        return outlet.makeReady();
+    }
+
+    private void settleFailure(TableLoad load, Ledger.Receipt receipt, int count, Level level, Throwable failure) {
+        if (givesUp && TidewaterException.from(failure).problem().outcome() == Outcome.NOT_WRITTEN) {
+            board.givenUpRows.add(count);
+            load.ledger().withdraw(receipt);
+        } else {
+            board.fail(Scoreboard.nameOfAcks(level), failure);
+            load.ledger().fail(receipt);
+        }
+    }
+
+    private CompletableFuture<WriteAck> send(Source source, Outlet outlet, int count, long dueNanos)
+            throws InterruptedException {
         TableLoad load = source.load;
         Rows rows = scratch.computeIfAbsent(
                 load, _ -> new Rows(load.pool(), load.table().newBatch()));
         source.fill(rows, count, dueNanos, random);
-        Producer producer = source.nextProducer();
-        Ledger.Receipt receipt = load.ledger().record(producer.partition(), rows);
+        Ledger.Receipt receipt = load.ledger().record(outlet.partition(), rows);
         Level level = source.stream.level();
         Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
 
@@ -79,16 +105,9 @@ final class Writer {
         // timed.
         Timeline.sleepUntil(dueNanos);
         long sentNanos = Timeline.now();
-        CompletableFuture<WriteAck> written;
-        try {
-            written = producer.send(rows.toBatch());
-        } catch (TidewaterException e) {
-            written = CompletableFuture.failedFuture(e);
-        }
-        return written.whenComplete((ack, failure) -> {
+        return outlet.send(rows.toBatch()).whenComplete((ack, failure) -> {
             if (failure != null) {
-                board.fail(Scoreboard.nameOfAcks(level), failure);
-                load.ledger().fail(receipt);
+                settleFailure(load, receipt, count, level, failure);
                 return;
             }
             board.succeed(Scoreboard.nameOfAcks(level), dueNanos);
@@ -96,7 +115,7 @@ final class Writer {
             if (level != Level.DURABLE) {
                 long now = Timeline.now();
                 board.lastAckNanos.accumulate(now);
-                board.longestStallNanos.accumulate(now - Math.max(sentNanos, source.lastAckNanos.getAndSet(now)));
+                board.recordStall(now - Math.max(sentNanos, source.lastAckNanos.getAndSet(now)));
             }
             // In this order, every read has started once the ledger has no batch outstanding.
             followUp.accept(ack);

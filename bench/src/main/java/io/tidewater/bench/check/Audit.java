@@ -24,6 +24,25 @@ public final class Audit {
         List<ColumnBatch> run(Query query);
     }
 
+    /** What one batch adds to the totals. */
+    static final class Entry {
+        private final int partition;
+        private final int rows;
+        /** One for each row, or none if the table has no view. */
+        private final int[] groups;
+
+        private final long[] groupTerms;
+        private final Map<Integer, Total> words = new HashMap<>();
+        private long sum;
+
+        private Entry(int partition, int rows, int groupedRows) {
+            this.partition = partition;
+            this.rows = rows;
+            groups = new int[groupedRows];
+            groupTerms = new long[groupedRows];
+        }
+    }
+
     private final TableSpec table;
     private final Shard shard;
     private final Verdict verdict;
@@ -43,22 +62,34 @@ public final class Audit {
         groupSums = new long[groupRows.length];
     }
 
-    synchronized void add(int partition, Rows rows) {
+    Entry summarize(int partition, Rows rows) {
+        Entry entry = new Entry(partition, rows.count(), groupRows.length == 0 ? 0 : rows.count());
         long sum = rows.valuesFingerprint();
         int firstGroup = shard.firstGroup(table);
         for (int row = 0; row < rows.count(); row++) {
             sum += rows.key(row) + rows.group(row) + rows.timeMicros(row) % TIME_MODULUS;
             if (groupRows.length > 0) {
-                int group = rows.group(row) - firstGroup;
-                groupRows[group]++;
-                groupSums[group] += rows.measure(row) + rows.timeMicros(row) / MINUTE_MICROS % MINUTE_MODULUS;
+                entry.groups[row] = rows.group(row) - firstGroup;
+                entry.groupTerms[row] = rows.measure(row) + rows.timeMicros(row) / MINUTE_MICROS % MINUTE_MODULUS;
             }
             for (int word : rows.sampledWords(row)) {
-                words.merge(word, new Total(1, rows.key(row)), Total::plus);
+                entry.words.merge(word, new Total(1, rows.key(row)), Total::plus);
             }
         }
-        partitionRows[partition] += rows.count();
-        partitionSums[partition] += sum;
+        entry.sum = sum;
+        return entry;
+    }
+
+    /** A sign of -1 takes back what was added. */
+    synchronized void add(Entry entry, int sign) {
+        partitionRows[entry.partition] += (long) sign * entry.rows;
+        partitionSums[entry.partition] += sign * entry.sum;
+        for (int row = 0; row < entry.groups.length; row++) {
+            groupRows[entry.groups[row]] += sign;
+            groupSums[entry.groups[row]] += sign * entry.groupTerms[row];
+        }
+        entry.words.forEach(
+                (word, total) -> words.merge(word, new Total(sign * total.rows(), sign * total.sum()), Total::plus));
     }
 
     synchronized void run(Runner runner) {

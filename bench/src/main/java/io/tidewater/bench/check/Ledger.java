@@ -23,10 +23,12 @@ public final class Ledger {
     public static final class Receipt {
         private final long ticket;
         private final Cells[] cells;
+        private final Audit.Entry entry;
 
-        private Receipt(long ticket, Cells[] cells) {
+        private Receipt(long ticket, Cells[] cells, Audit.Entry entry) {
             this.ticket = ticket;
             this.cells = cells;
+            this.entry = entry;
         }
 
         /** A subject that the batch adds to, for the question with this index. */
@@ -60,16 +62,17 @@ public final class Ledger {
         return questions;
     }
 
-    /** Call it before the batch is sent. Each receipt must end in {@link #acknowledge} or {@link #fail}. */
+    /** Call it before the batch is sent. Each receipt must end in {@link #acknowledge}, {@link #withdraw} or {@link #fail}. */
     public Receipt record(int partition, Rows rows) {
-        audit.add(partition, rows);
+        Audit.Entry entry = audit.summarize(partition, rows);
+        audit.add(entry, 1);
         Cells[] cells = new Cells[questions.size()];
         for (int index = 0; index < cells.length; index++) {
             cells[index] = questions.get(index).collect(rows);
         }
         long ticket = lastTicket.incrementAndGet();
         unacknowledged.add(ticket);
-        return new Receipt(ticket, cells);
+        return new Receipt(ticket, cells, entry);
     }
 
     public void acknowledge(Receipt receipt, WriteAck ack) {
@@ -79,6 +82,12 @@ public final class Ledger {
             }
         }
         acknowledged.raise(ack.partition(), ack.position());
+        unacknowledged.remove(receipt.ticket);
+    }
+
+    /** The batch was reported as not written, so the audit must not find it. */
+    public void withdraw(Receipt receipt) {
+        audit.add(receipt.entry, -1);
         unacknowledged.remove(receipt.ticket);
     }
 

@@ -134,6 +134,25 @@ class LedgerTest {
                 .anyMatch(complaint -> complaint.contains(tableIndex == NOTES ? "audit of index" : "audit of view"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {METERS, NOTES})
+    void aWithdrawnBatchMustBeAbsent(int tableIndex) throws Exception {
+        open(tableIndex);
+        write(10);
+        Rows refused = new Rows(pool, new BatchBuilder(table.columns));
+        new RowStream(spec, spec.streams().getFirst(), SHARD, pool, random).fill(refused, 0, 100, nowMicros, random);
+        ledger.withdraw(ledger.record(0, refused));
+        table.readAt(positions);
+        ledger.audit(table::answer);
+        assertThat(complaints).isEmpty();
+
+        positions[0] += refused.count();
+        table.append(0, positions[0], refused.toBatch());
+        table.readAt(positions);
+        ledger.audit(table::answer);
+        assertThat(complaints).anyMatch(complaint -> complaint.contains("audit of table"));
+    }
+
     @Test
     void theAuditNoticesOneChangedValue() throws Exception {
         open(METERS);
