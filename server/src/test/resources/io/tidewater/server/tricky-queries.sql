@@ -46,7 +46,7 @@ SELECT count(*) FROM facts WHERE false
 
 -- Numbers at their limits.
 SELECT sum(big), avg(big), sum(w), avg(w), sum(ok), bit_xor(big), sum(CAST(big AS HUGEINT) * 3) FROM facts
-SELECT g, round(var_samp(1e9 + id), 2), round(stddev_pop(1e8 + x), 5), var_pop(0.1 + 0 * id) = 0 FROM facts GROUP BY g
+SELECT g, abs(var_samp(1e9 + id) / var_samp(id) - 1) < 1e-7, abs(stddev_pop(1e8 + x) / stddev_pop(x) - 1) < 1e-7, var_pop(0.1 + 0 * id) = 0 FROM facts GROUP BY g
 SELECT g, abs(stddev_pop(4294967296 + id % 150) / stddev_pop(id % 150) - 1) < 1e-7 AS stable FROM facts GROUP BY g
 SELECT sum(x / 0), max(x / 0), min(x / 0), count(DISTINCT x / 0), avg(1 / x) FROM facts
 SELECT count(*) FROM facts WHERE big = 9223372036854775807::DOUBLE

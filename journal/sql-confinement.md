@@ -1,0 +1,39 @@
+# Confining SQL, and sharing a node between queries
+
+## Problem
+
+DuckDB runs inside the node, and must read the cache's files. Earlier experiments showed that its settings do not confine a user: files in
+allowed folders could be read and overwritten, `repeat()` passed the memory limit sixfold, and one function call outran its timeout.
+
+## Files and settings
+
+A list of forbidden things would go stale with each release of DuckDB, so there are lists of allowed ones: tree nodes, functions, table
+functions and types. The subtle way in is a table's name, since DuckDB takes an unknown one for a file. Checking names against the CTEs in
+scope would work only while that check and DuckDB agreed on scope, as in `WITH RECURSIVE "x.csv" AS (FROM "x.csv" UNION ...)`. Instead every
+table and CTE gets a generated name. A disagreement is then an error, not a file.
+
+## Huge values
+
+| Option | Result |
+|---|---|
+| Put the call under a CASE that checks its size | Not tried: constant folding would run the inner call anyway |
+| Replace an argument with `CASE WHEN too_big THEN error(...)` | `error` is volatile, so `PARTITION BY repeat(s, 2)` no longer bound. The 179th generated query found it |
+| The same with a function of our own that always fails | Every checked call failed. Its argument was constant, so it was evidently run during planning, whatever the CASE said |
+| **A function that takes the condition, and fails only if that holds** | Chosen |
+| Run users' SQL in a separate process with a memory limit | Only reasoned about. It is the one complete answer, but hot rows would have to be copied across, and fragments run on every node |
+
+A statement can also grow before it runs. DuckDB's parser copies the subject of `CASE x WHEN` for each WHEN, and 18 nested ones, in 700
+characters, ran a 256 MiB engine out of memory. Macros such as `nullif`, select aliases and the size checks themselves copy in the same way. So
+the copies are counted first, from tokens for CASE and from the tree for the rest.
+
+This stops accidents and the well-known tricks, and no more. A chain of subqueries that each join two different strings still doubles them at
+each step, and a LIKE pattern can still take very long in one call.
+
+## Admission
+
+One limit on running queries would let a few scans of history starve the lookups that carry tokens. Two lanes fix that, but only if queries can
+be told apart, and a plan cannot tell: `ts > '1970-01-01'` looks narrow. So the plan only picks the lane to start in, and time corrects it. A
+query that has held a short place for a second yields it when another is waiting, and runs on among a bounded number of such queries. Nothing
+needs a timer while there is room. These options were reasoned about and the rule is unit-tested; it was not measured under a mixed load.
+
+The lanes are the coordinator's. Fragments that other coordinators send to a node are bounded only by `query.max_statements`.
