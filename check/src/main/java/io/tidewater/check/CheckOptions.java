@@ -41,7 +41,7 @@ public final class CheckOptions {
             paramLabel = "KIND",
             split = ",",
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks and store.")
+                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks, drain and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")

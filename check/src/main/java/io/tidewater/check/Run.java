@@ -56,7 +56,7 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
         createSchema(http);
         try {
             workload.start(options.producers, options.rate);
-            Injector injector = new Injector(testbed, network, http, history, events);
+            Injector injector = new Injector(testbed, network, http, history, progress, events);
             Schedule schedule = new Schedule(kinds, testbed.nodes(), injector, progress, seeds.split());
             boolean whole = progress.awaitRecovery();
             long endMicros = history.nowMicros() + options.seconds * 1_000_000L;

@@ -14,13 +14,14 @@ public enum FaultKind {
     OLD_DISK(Group.DISK),
     CORRUPT_DISK(Group.DISK),
     LOSE_ALL_DISKS(Group.DISK),
-    STORE(Group.STORE);
+    DRAIN(Group.OTHER),
+    STORE(Group.OTHER);
 
     public enum Group {
         PROCESS,
         NETWORK,
         DISK,
-        STORE
+        OTHER
     }
 
     private final Group group;

@@ -2,6 +2,7 @@ package io.tidewater.check.fault;
 
 import io.tidewater.check.Pause;
 import io.tidewater.check.Testbed;
+import io.tidewater.check.fault.FaultKind.Group;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.History;
 import io.tidewater.check.load.Http;
@@ -34,16 +35,25 @@ public final class Injector {
     private final @Nullable Network network;
     private final Http http;
     private final History history;
+    private final Progress progress;
     private final Consumer<Event> events;
     private final Set<String> stopped = new LinkedHashSet<>();
     private final Set<String> paused = new LinkedHashSet<>();
+    private final Set<String> drained = new LinkedHashSet<>();
     private int storeFault = -1;
 
-    public Injector(Testbed testbed, @Nullable Network network, Http http, History history, Consumer<Event> events) {
+    public Injector(
+            Testbed testbed,
+            @Nullable Network network,
+            Http http,
+            History history,
+            Progress progress,
+            Consumer<Event> events) {
         this.testbed = testbed;
         this.network = network;
         this.http = http;
         this.history = history;
+        this.progress = progress;
         this.events = events;
     }
 
@@ -79,12 +89,17 @@ public final class Injector {
                 testbed.nodes().forEach(testbed::wipe);
                 history.endEra();
             }
+            case DRAIN -> {
+                announce(kind, node);
+                drained.add(node);
+                progress.awaitOperation("drain", node);
+            }
             case STORE -> spoilStore(random);
         }
-        return kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS && kind != FaultKind.STORE;
+        return kind.group() != Group.OTHER && kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS;
     }
 
-    /** Undoes all but the store's faults, so that nodes also have to come back under those. */
+    /** Undoes all but drains and the store's faults, so that nodes also have to come back under those. */
     void healNodes() throws IOException {
         if (network != null) {
             network.heal();
@@ -95,12 +110,16 @@ public final class Injector {
         stopped.clear();
     }
 
-    void healStore() {
+    /** Undoes what is left, which takes a store and a controller that answer. */
+    void healRest() {
         if (testbed.isRunning(Testbed.STORE)) {
             setStoreFaults("{}");
         } else {
             testbed.start(Testbed.STORE);
         }
+        progress.awaitStore();
+        drained.forEach(node -> progress.awaitOperation("undrain", node));
+        drained.clear();
     }
 
     private void kill(FaultKind kind, List<String> nodes) {
@@ -183,6 +202,7 @@ public final class Injector {
     }
 
     private void announce(FaultKind kind, String detail) {
-        events.accept(new Event.Fault(kind.toString(), detail, kind != FaultKind.RESTART && kind != FaultKind.STORE));
+        events.accept(
+                new Event.Fault(kind.toString(), detail, kind != FaultKind.RESTART && kind.group() != Group.OTHER));
     }
 }

@@ -51,6 +51,13 @@ public final class Progress {
         });
     }
 
+    /** Repeats an operator's call about a node until it is taken. */
+    void awaitOperation(String action, String node) {
+        await(
+                RECOVERY_MILLIS,
+                () -> failureOf(http.post(node, "/v1/cluster/" + action, Map.of("node", node), CALL_MILLIS)));
+    }
+
     /** While one node is out, another must come to read every partition. */
     boolean awaitFailover(String survivor) {
         return await(FAILOVER_MILLIS, () -> readOn(survivor, Source.VIEW).map(what -> "failover: " + what));

@@ -52,8 +52,8 @@ public final class Schedule {
         } else {
             playOnNodes(main, random);
         }
-        injector.healStore();
-        return progress.awaitStore() && (progress.awaitRecovery() || restartAll(random));
+        injector.healRest();
+        return progress.awaitRecovery() || restartAll(random);
     }
 
     private void playOnNodes(FaultKind main, SplittableRandom random) throws IOException {

@@ -52,6 +52,7 @@ public sealed interface Event {
             Purpose purpose,
             Level asked,
             long generation,
+            long timeoutMillis,
             @Nullable Level reached,
             @Nullable Receipt receipt,
             boolean duplicate,
@@ -108,7 +109,12 @@ public sealed interface Event {
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */
-    record Fault(String name, String detail, boolean abrupt) implements Event {}
+    record Fault(String name, String detail, boolean abrupt) implements Event {
+        /** Whether it is an operator's routine change to the node that {@code detail} names. */
+        public boolean planned() {
+            return name.equals("restart") || name.equals("drain");
+        }
+    }
 
     /** The faults have been undone, at {@code healedMicros}, and the cluster has since shown progress. */
     record Recovered(long healedMicros) implements Event {}

@@ -13,27 +13,34 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 
 /** Sends one request to one process, once. A failure is a value, since most are expected. */
 public final class Http implements AutoCloseable {
     /** How much longer than its {@code timeout_ms} a node is given to answer. */
     static final long SLACK_MILLIS = 1_000;
 
+    private static final int CLIENTS = 7;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** @param body the answer or, if the call failed, its {@code error} object */
     public record Reply(Call call, JsonNode body) {}
 
-    private final HttpClient client = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .executor(Executors.newVirtualThreadPerTaskExecutor())
-            .build();
+    /** Each has one selector thread, which thousands of producers would keep busier than the nodes. */
+    private final List<HttpClient> clients = Stream.generate(() -> HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .executor(Executors.newVirtualThreadPerTaskExecutor())
+                    .build())
+            .limit(CLIENTS)
+            .toList();
+
     private final Testbed testbed;
     private final History history;
 
@@ -66,7 +73,7 @@ public final class Http implements AutoCloseable {
 
     @Override
     public void close() {
-        client.shutdownNow();
+        clients.forEach(HttpClient::shutdownNow);
     }
 
     private HttpRequest.Builder request(String process, String path) {
@@ -75,6 +82,7 @@ public final class Http implements AutoCloseable {
 
     private Reply send(String process, HttpRequest.Builder request, long patienceMillis) {
         long startMicros = history.nowMicros();
+        HttpClient client = clients.get((int) (Thread.currentThread().threadId() % CLIENTS));
         var pending = client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         Failure failure;
         JsonNode body = MissingNode.getInstance();

@@ -217,6 +217,7 @@ final class Producer {
                 purpose,
                 level,
                 attemptGeneration,
+                timeoutMillis,
                 levelOf(body),
                 receipt,
                 body.path("duplicate").asBoolean(),

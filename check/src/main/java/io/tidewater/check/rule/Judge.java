@@ -28,6 +28,7 @@ public final class Judge {
             new StatusFinal(),
             new RefusalsAddNothing(),
             new ErrorsProper(),
+            new PlannedChangesFailNothing(),
             new AllSettled(),
             new MakesProgress());
     private final Verdict verdict = new Verdict();

@@ -270,6 +270,12 @@ class RulesTest {
                         story -> story.failed(B.batch(), error(504, "TIMEOUT", ""))
                                 .status(B.batch(), null)
                                 .listed(A)),
+                catches(
+                        "PlannedChangesFailNothing",
+                        "a write refused in a planned stop",
+                        story -> story.add(new Event.Fault("restart", "n2", false))
+                                .failed(B.batch(), error(503, "UNAVAILABLE", "not_written"))
+                                .listed(A)),
                 catches("MakesProgress", "a stall", story -> story.listed(A).add(new Event.Stalled("a write"))),
                 catches(
                         "MakesProgress",

@@ -66,12 +66,12 @@ final class Story {
 
     Story acknowledged(Level asked, Level reached, Receipt receipt) {
         return add(new Event.Write(
-                call(null), receipt.batch(), Purpose.IN_ORDER, asked, 0, reached, receipt, false, true));
+                call(null), receipt.batch(), Purpose.IN_ORDER, asked, 0, 3_000, reached, receipt, false, true));
     }
 
     Story failed(Batch batch, Failure failure) {
-        return add(
-                new Event.Write(call(failure), batch, Purpose.IN_ORDER, Level.REPLICATED, 0, null, null, false, true));
+        return add(new Event.Write(
+                call(failure), batch, Purpose.IN_ORDER, Level.REPLICATED, 0, 3_000, null, null, false, true));
     }
 
     Story status(Batch batch, Level written) {
