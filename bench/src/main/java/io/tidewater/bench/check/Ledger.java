@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** All that one generator has written to one table, as far as checking needs it. Any thread may call. */
 public final class Ledger {
-    private static final long POLL_MILLIS = 25;
+    private static final long FIRST_POLL_MILLIS = 25;
+    /** Thousands of reads wait when writes are late, and must not take the CPU from them. */
+    private static final long LAST_POLL_MILLIS = 800;
 
     /** A batch that is about to be sent. */
     public static final class Receipt {
@@ -120,8 +122,10 @@ public final class Ledger {
     /** Waits until every batch recorded so far has been acknowledged or has failed. False if any has ever failed. */
     public boolean awaitAcknowledgments() throws InterruptedException {
         long horizon = lastTicket.get();
+        long pollMillis = FIRST_POLL_MILLIS;
         while (unacknowledged.floor(horizon) != null) {
-            Thread.sleep(POLL_MILLIS);
+            Thread.sleep(pollMillis);
+            pollMillis = Math.min(LAST_POLL_MILLIS, 2 * pollMillis);
         }
         return complete;
     }

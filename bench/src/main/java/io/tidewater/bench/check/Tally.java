@@ -1,14 +1,15 @@
 package io.tidewater.bench.check;
 
 import io.tidewater.core.Cut;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,9 @@ import java.util.function.Supplier;
  * <p>It keeps running totals of everything acknowledged, and a journal of the latest batches with their positions. The
  * answer at a cut is the totals less the batches beyond that cut. Every read has a floor that its cut must cover, so
  * batches under the floor of the oldest open read leave the journal.
+ *
+ * <p>Acknowledgments arrive on the client's event loops and never wait here. If they did, late reads would make
+ * acknowledgments late, which lengthens the journal and makes reads later still.
  */
 final class Tally {
     /** An open read. */
@@ -28,11 +32,21 @@ final class Tally {
         }
     }
 
-    private record Entry(int partition, long position, Cells cells) {}
+    private record Batch(int partition, long position, Cells cells) {}
+
+    private record Entry(int partition, long position, long bucket, Total total) {}
+
+    private static final class Subject {
+        final NavigableMap<Long, Total> buckets = new TreeMap<>();
+        final Queue<Entry> journal = new ArrayDeque<>(0);
+    }
 
     private final long bucketsKept;
-    private final Map<Long, NavigableMap<Long, Total>> subjects = new HashMap<>();
-    private final List<Entry> journal = new ArrayList<>();
+    private final Queue<Batch> arrivals = new ConcurrentLinkedQueue<>();
+    private final Map<Long, Subject> subjects = new HashMap<>();
+    /** Whose journal each entry went to, oldest first. */
+    private final Queue<Subject> order = new ArrayDeque<>();
+
     private final SequencedSet<Pin> pins = new LinkedHashSet<>();
 
     /** A subject's buckets are dropped when they lie more than {@code bucketsKept} before one that is added. */
@@ -40,15 +54,8 @@ final class Tally {
         this.bucketsKept = bucketsKept;
     }
 
-    synchronized void add(int partition, long position, Cells cells) {
-        journal.add(new Entry(partition, position, cells));
-        for (int cell = 0; cell < cells.size(); cell++) {
-            NavigableMap<Long, Total> buckets = subjects.computeIfAbsent(cells.subject(cell), _ -> new TreeMap<>());
-            buckets.merge(cells.bucket(cell), new Total(cells.rows(cell), cells.sum(cell)), Total::plus);
-            while (cells.bucket(cell) - buckets.firstKey() > bucketsKept) {
-                buckets.pollFirstEntry();
-            }
-        }
+    void add(int partition, long position, Cells cells) {
+        arrivals.add(new Batch(partition, position, cells));
     }
 
     /** Opens a read. Floors must never fall from one call to the next. */
@@ -58,28 +65,54 @@ final class Tally {
     }
 
     synchronized void release(Pin pin) {
-        if (pins.getFirst().equals(pin)) {
-            journal.removeIf(entry -> entry.position() <= pin.floor[entry.partition()]);
+        takeArrivals();
+        while (pins.getFirst().equals(pin) && !order.isEmpty()) {
+            Entry oldest = order.element().journal.element();
+            if (oldest.position() > pin.floor[oldest.partition()]) {
+                break;
+            }
+            order.remove().journal.remove();
         }
         pins.remove(pin);
     }
 
     /** Right for a cut that covers an open pin's floor, once every batch inside the cut has been added. */
     synchronized Totals expect(long subject, long fromBucket, Cut cut) {
-        Totals totals = new Totals(
-                new TreeMap<>(subjects.getOrDefault(subject, new TreeMap<>()).tailMap(fromBucket)));
-        for (Entry entry : journal) {
-            Cells cells = entry.cells();
-            for (int cell = 0; entry.position() > cut.position(entry.partition()) && cell < cells.size(); cell++) {
-                if (cells.subject(cell) == subject && cells.bucket(cell) >= fromBucket) {
-                    totals.add(cells.bucket(cell), -cells.rows(cell), -cells.sum(cell));
-                }
+        takeArrivals();
+        Subject known = subjects.getOrDefault(subject, new Subject());
+        Totals totals = new Totals(new TreeMap<>(known.buckets.tailMap(fromBucket)));
+        for (Entry entry : known.journal) {
+            if (entry.position() > cut.position(entry.partition()) && entry.bucket() >= fromBucket) {
+                totals.add(entry.bucket(), -entry.total().rows(), -entry.total().sum());
             }
         }
         return totals;
     }
 
+    /** In batches. */
     synchronized int journalSize() {
-        return journal.size();
+        takeArrivals();
+        return (int) subjects.values().stream()
+                .flatMap(subject -> subject.journal.stream())
+                .map(entry -> Map.entry(entry.partition(), entry.position()))
+                .distinct()
+                .count();
+    }
+
+    private void takeArrivals() {
+        for (Batch batch = arrivals.poll(); batch != null; batch = arrivals.poll()) {
+            Cells cells = batch.cells();
+            for (int cell = 0; cell < cells.size(); cell++) {
+                Subject subject = subjects.computeIfAbsent(cells.subject(cell), _ -> new Subject());
+                long bucket = cells.bucket(cell);
+                Total total = new Total(cells.rows(cell), cells.sum(cell));
+                subject.journal.add(new Entry(batch.partition(), batch.position(), bucket, total));
+                order.add(subject);
+                subject.buckets.merge(bucket, total, Total::plus);
+                while (bucket - subject.buckets.firstKey() > bucketsKept) {
+                    subject.buckets.pollFirstEntry();
+                }
+            }
+        }
     }
 }
