@@ -30,7 +30,7 @@ Only the last was built.
 ## One frozen partition
 
 The first sketch gave each `stale_ok` query and each watermark call a fixed patience. One frozen leader would then add
-that patience to every call. Each node now remembers which partitions were silent last time and gives those 20 ms; a late
+that patience to every call. Each node now remembers which partitions were silent last time and asks about those once, with 20 ms to answer; a late
 answer still clears the mark, so a slow leader is not shunned for ever.
 
 ## Lag in milliseconds

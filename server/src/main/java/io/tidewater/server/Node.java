@@ -31,7 +31,6 @@ import io.tidewater.server.stage.Stages;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
-import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
@@ -50,7 +49,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,7 +77,7 @@ public final class Node implements AutoCloseable {
     private final ControlPart control;
     private final LogPart log;
 
-    private Node(Settings settings, UnaryOperator<Catalog> catalogForQueries, ArrayDeque<AutoCloseable> started) {
+    private Node(Settings settings, Interposer interposer, ArrayDeque<AutoCloseable> started) {
         this.started = started;
         NodeSettings own = new NodeSettings(settings);
         Member self = own.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
@@ -126,8 +124,8 @@ public final class Node implements AutoCloseable {
                 context,
                 engine,
                 cluster,
-                log.hotTier(),
-                catalogForQueries.apply(lake.catalog()),
+                interposer.hotTierForQueries(log.hotTier()),
+                interposer.catalogForQueries(lake.catalog()),
                 store,
                 objects.cache(),
                 laterStages::join,
@@ -150,8 +148,12 @@ public final class Node implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
         Tables tables = new Tables(cluster);
         LeaderRouter router = new LeaderRouter(cluster, timer);
-        StageSources sources =
-                new StageSources(log.logs(), log.hotTier(), lake.catalog(), query.derivedStages(), store::isKnownDown);
+        StageSources sources = new StageSources(
+                interposer.logsForStages(log.logs()),
+                log.hotTier(),
+                lake.catalog(),
+                query.derivedStages(),
+                store::isKnownDown);
         Stages stages = new Stages(context, cluster, tables, router, sources, timer);
         laterStages.complete(stages);
         WriteGateway writes = new WriteGateway(context, cluster, log.logs(), lake.catalog(), router, stages);
@@ -175,16 +177,15 @@ public final class Node implements AutoCloseable {
 
     /** Starts a node without waiting for any other. An IllegalArgumentException names a bad setting. */
     public static Node start(Map<String, String> values) {
-        return start(values, UnaryOperator.identity());
+        return start(values, Interposer.NONE);
     }
 
-    /** Lets a test stand between the catalog and the queries, to delay its news or to break the handoff. */
-    static Node start(Map<String, String> values, UnaryOperator<Catalog> catalogForQueries) {
+    static Node start(Map<String, String> values, Interposer interposer) {
         Settings settings = new Settings(values);
         settings.verify(SETTINGS);
         ArrayDeque<AutoCloseable> started = new ArrayDeque<>();
         try {
-            return new Node(settings, catalogForQueries, started);
+            return new Node(settings, interposer, started);
         } catch (RuntimeException e) {
             closeAll(started);
             throw e;

@@ -82,7 +82,13 @@ class HandoffTest {
     }
 
     private Optional<String> firstWrongAnswer(UnaryOperator<Catalog> catalogForQueries) throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, TINY_SEGMENTS, catalogForQueries);
+        Interposer interposer = new Interposer() {
+            @Override
+            public Catalog catalogForQueries(Catalog real) {
+                return catalogForQueries.apply(real);
+            }
+        };
+        try (InProcessCluster cluster = new InProcessCluster(directory, TINY_SEGMENTS, interposer);
                 TidewaterClient client = cluster.client().build()) {
             client.query("CREATE TABLE events (producer INTEGER, number BIGINT) WITH (partitions = %d)"
                     .formatted(PARTITIONS));

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.server.http.Json;
-import io.tidewater.spi.lake.Catalog;
 import io.tidewater.store.Faults;
 import io.tidewater.store.StoreServer;
 import java.io.IOException;
@@ -24,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -57,7 +55,7 @@ final class InProcessCluster implements AutoCloseable {
 
     private final Path directory;
     private final Map<String, String> settings;
-    private final UnaryOperator<Catalog> catalogForQueries;
+    private final Interposer interposer;
     private final StoreServer store;
     private final int firstPort = freePorts();
     private final Node[] nodes = new Node[NODES];
@@ -65,14 +63,13 @@ final class InProcessCluster implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     InProcessCluster(Path directory, Map<String, String> settings) throws IOException {
-        this(directory, settings, UnaryOperator.identity());
+        this(directory, settings, Interposer.NONE);
     }
 
-    InProcessCluster(Path directory, Map<String, String> settings, UnaryOperator<Catalog> catalogForQueries)
-            throws IOException {
+    InProcessCluster(Path directory, Map<String, String> settings, Interposer interposer) throws IOException {
         this.directory = directory;
         this.settings = settings;
-        this.catalogForQueries = catalogForQueries;
+        this.interposer = interposer;
         store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
         IntStream.range(0, NODES).forEach(this::start);
         IntStream.range(0, NODES).forEach(this::awaitServing);
@@ -98,7 +95,7 @@ final class InProcessCluster implements AutoCloseable {
                 "store.secret_key", "secret"));
         values.putAll(settings);
         values.putAll(ownSettings);
-        nodes[node] = Node.start(values, catalogForQueries);
+        nodes[node] = Node.start(values, interposer);
     }
 
     void stop(int node) {

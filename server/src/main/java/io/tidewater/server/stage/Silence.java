@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.server.route.LeaderRouter;
 import io.tidewater.spi.cluster.TablePlacement;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,18 +44,24 @@ final class Silence {
                 });
         Map<Boolean, List<Integer>> bySilence =
                 partitions.stream().collect(Collectors.partitioningBy(sinceNanos::containsKey));
+        List<Integer> silent = bySilence.getOrDefault(true, List.of());
         long startNanos = System.nanoTime();
+        // A leader that says that it still cannot answer for a silent partition is not asked again.
+        Set<Integer> stillSilent = ConcurrentHashMap.newKeySet();
+        LeaderRouter.Ask<Integer> once =
+                (nodeId, asked) -> noting.of(nodeId, asked).handle((rest, failure) -> {
+                    stillSilent.addAll(failure == null ? rest : asked);
+                    return List.of();
+                });
         return router.ask(tableId, bySilence.getOrDefault(false, List.of()), Integer::intValue, patience, noting)
                 .thenCombine(
-                        router.ask(
-                                tableId,
-                                bySilence.getOrDefault(true, List.of()),
-                                Integer::intValue,
-                                patience.atMostMillis(GRACE_MILLIS),
-                                noting),
-                        (fresh, still) -> {
+                        router.ask(tableId, silent, Integer::intValue, patience.atMostMillis(GRACE_MILLIS), once),
+                        (fresh, unheard) -> {
                             fresh.forEach(partition -> sinceNanos.putIfAbsent(partition, startNanos));
-                            return Stream.concat(fresh.stream(), still.stream()).toList();
+                            return Stream.of(fresh, unheard, stillSilent)
+                                    .flatMap(Collection::stream)
+                                    .distinct()
+                                    .toList();
                         });
     }
 

@@ -1,0 +1,24 @@
+package io.tidewater.server;
+
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.PartitionLogs;
+
+/** Lets a test stand between a node's parts, to delay what they hear or to break it. */
+interface Interposer {
+    Interposer NONE = new Interposer() {};
+
+    default Catalog catalogForQueries(Catalog real) {
+        return real;
+    }
+
+    /** Scans, views and indexes read this one. */
+    default HotTier hotTierForQueries(HotTier real) {
+        return real;
+    }
+
+    /** Watermarks, waits and cuts ask these. */
+    default PartitionLogs logsForStages(PartitionLogs real) {
+        return real;
+    }
+}

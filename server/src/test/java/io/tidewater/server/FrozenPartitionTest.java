@@ -1,0 +1,204 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.PartitionLogs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One partition of 2,000 is frozen: first only the work on its view, and then all of it. */
+class FrozenPartitionTest implements Interposer {
+    private static final int PARTITIONS = 2_000;
+    private static final String VIEW = "view:totals";
+    private static final int FROZEN = PartitionId.ofProducer("stuck", PARTITIONS);
+    private static final List<String> OTHERS =
+            IntStream.range(0, 30).mapToObj(index -> "p" + index).toList();
+
+    /** The position at which views stop hearing of the partition, or -1. */
+    private volatile long viewsFrozenAt = -1;
+
+    private volatile boolean whollyFrozen;
+    private final List<Runnable> wakers = new CopyOnWriteArrayList<>();
+    private InProcessCluster cluster;
+    private int sequence;
+
+    @Test
+    void theOthersGoOnAndOnlyTheLaggardIsNamed(@TempDir Path directory) throws IOException {
+        assertThat(OTHERS).noneMatch(producer -> PartitionId.ofProducer(producer, PARTITIONS) == FROZEN);
+        try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), this)) {
+            cluster = started;
+            cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = %d)".formatted(PARTITIONS));
+            cluster.sql(0, "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) AS n FROM t GROUP BY id");
+            JsonNode first = cluster.write(0, "t", "producer=stuck&sequence=0&level=durable", "{\"id\":1}")
+                    .ok();
+            await(List.of(first.get("token").asText()), 60_000).ok();
+
+            viewsFrozenAt = first.get("position").asLong();
+            String stuck = cluster.write(0, "t", "producer=stuck&sequence=1", "{\"id\":1}")
+                    .ok()
+                    .get("token")
+                    .asText();
+            List<String> tokens = writeToOthersAndAwaitTheView();
+
+            InProcessCluster.eventually(() -> laggards(VIEW).equals(List.of(FROZEN)));
+            assertThat(laggards("replicated")).isEmpty();
+            assertThat(stage(VIEW).at("/positions/" + FROZEN).asLong()).isEqualTo(viewsFrozenAt);
+            assertThat(await(List.of(stuck), 200)
+                            .error(504, "TIMEOUT")
+                            .get("message")
+                            .asText())
+                    .contains("partition " + FROZEN);
+            assertThat(total(Map.of("after", tokens)).ok().get("rows").toString())
+                    .isEqualTo("[[32]]");
+
+            whollyFrozen = true;
+            tokens = writeToOthersAndAwaitTheView();
+
+            JsonNode stale = total(Map.of("after", tokens, "stale_ok", true)).ok();
+            assertThat(stale.get("behind").findValuesAsText("partition")).contains(Integer.toString(FROZEN));
+            assertThat(stale.get("rows").toString())
+                    .as("the frozen partition is read at its durable position")
+                    .isEqualTo("[[61]]");
+            assertThat(total(Map.of("timeout_ms", 2_000))
+                            .error(503, "UNAVAILABLE")
+                            .get("message")
+                            .asText())
+                    .contains("partition " + FROZEN);
+            total(Map.of("after", List.of(stuck), "stale_ok", true, "timeout_ms", 2_000))
+                    .error(503, "UNAVAILABLE");
+            InProcessCluster.eventually(() -> laggards(VIEW).equals(List.of(FROZEN))
+                    && laggards("replicated").equals(List.of(FROZEN)));
+            assertThat(stage(VIEW).get("token").isNull()).isTrue();
+            assertThat(stage(VIEW).at("/positions/" + FROZEN).isNull()).isTrue();
+
+            whollyFrozen = false;
+            viewsFrozenAt = -1;
+            wakers.forEach(Runnable::run);
+            await(List.of(stuck), 60_000).ok();
+            assertThat(total(Map.of()).ok().get("rows").toString()).isEqualTo("[[62]]");
+            InProcessCluster.eventually(() -> laggards(VIEW).isEmpty());
+        }
+    }
+
+    private List<String> writeToOthersAndAwaitTheView() {
+        List<JsonNode> acks = OTHERS.stream()
+                .map(producer -> cluster.write(1, "t", "producer=" + producer + "&sequence=" + sequence, "{\"id\":1}")
+                        .ok())
+                .toList();
+        sequence++;
+        List<String> tokens =
+                acks.stream().map(ack -> ack.get("token").asText()).toList();
+        await(tokens, 60_000).ok();
+        JsonNode positions = stage(VIEW).get("positions");
+        assertThat(acks)
+                .allMatch(ack -> positions.get(ack.get("partition").asInt()).asLong()
+                        >= ack.get("position").asLong());
+        return tokens;
+    }
+
+    private InProcessCluster.Answer await(List<String> tokens, int timeoutMillis) {
+        return cluster.post(2, "/v1/wait", Map.of("tokens", tokens, "stage", VIEW, "timeout_ms", timeoutMillis));
+    }
+
+    private InProcessCluster.Answer total(Map<String, ?> options) {
+        Map<String, Object> request = new HashMap<>(options);
+        request.put("sql", "SELECT n FROM totals");
+        return cluster.post(2, "/v1/sql", request);
+    }
+
+    private JsonNode stage(String name) {
+        return cluster.send(cluster.request(2, "/v1/tables/t/watermarks"))
+                .ok()
+                .get("stages")
+                .get(name);
+    }
+
+    private List<Integer> laggards(String name) {
+        return stage(name)
+                .get("behind")
+                .valueStream()
+                .map(laggard -> laggard.get("partition").asInt())
+                .toList();
+    }
+
+    @Override
+    public HotTier hotTierForQueries(HotTier real) {
+        return new HotTier() {
+            private volatile long lastTableId;
+
+            @Override
+            public HotRows pin(long tableId, PositionRanges wanted) {
+                return real.pin(tableId, wanted.onlyPartitions(partition -> !whollyFrozen || partition != FROZEN));
+            }
+
+            @Override
+            public long[] ledPositions(long tableId) {
+                lastTableId = tableId;
+                long[] positions = real.ledPositions(tableId).clone();
+                long limit = viewsFrozenAt;
+                if (limit >= 0 && positions.length > 0) {
+                    positions[FROZEN] = Math.min(positions[FROZEN], limit);
+                }
+                return positions;
+            }
+
+            @Override
+            public void onProgress(LongConsumer listener) {
+                real.onProgress(listener);
+                wakers.add(() -> listener.accept(lastTableId));
+            }
+        };
+    }
+
+    @Override
+    public PartitionLogs logsForStages(PartitionLogs real) {
+        return new PartitionLogs() {
+            @Override
+            public CompletableFuture<WriteAck> append(WriteRequest request) {
+                return real.append(request);
+            }
+
+            @Override
+            public CompletableFuture<WriteStatus> status(StatusRequest request) {
+                return real.status(request);
+            }
+
+            @Override
+            public CompletableFuture<List<LedPartition>> prove(long tableId) {
+                return real.prove(tableId)
+                        .thenApply(led -> led.stream()
+                                .filter(one -> !whollyFrozen || one.partition() != FROZEN)
+                                .toList());
+            }
+
+            @Override
+            public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
+                return whollyFrozen && marks.stream().anyMatch(mark -> mark.partition() == FROZEN)
+                        ? new CompletableFuture<>()
+                        : real.await(marks, level, deadline);
+            }
+        };
+    }
+}
