@@ -19,7 +19,7 @@ def run(cluster, client):
     folder = cluster.directory.parent
     if not (folder / "bin").exists():
         (folder / "bin").symlink_to(ROOT / "bin")
-    client.query("DROP TABLE IF EXISTS readings CASCADE")
+    client.query("DROP TABLE IF EXISTS readings")
 
     def run_text(*command: str) -> str:
         addressed = [
