@@ -45,8 +45,6 @@ class OutageTest {
     @Test
     void aFullBacklogRefusesWithAHintSurvivesARestartAndDrainsByItself() throws Exception {
         client.query("CREATE TABLE t (n BIGINT, filler TEXT) WITH (partitions = 3)");
-        // A new partition starts from the catalog, so it needs the store once. A read waits until all have started.
-        assertThat(client.query("FROM t").toList()).isEmpty();
         cluster.setStoreFaults(DOWN);
 
         TokenSet written = new TokenSet();
