@@ -41,6 +41,11 @@ pass the cut, and leaving out the bucket across a retention floor. It caught eac
 | After losing every disk | All stages current, with 4 KB of pieces made on the node that was checked |
 | `stale_ok` view reads with one node frozen | 1.1 s for the first, then 15 to 24 ms, against 17 ms before |
 
+Two later runs at 480,000 rows/s, with the machine's load at 140 to 160, had a view lag p99 of 2,038 ms and 254 ms. We did not find
+the cause of the first. `piece_catch_ups_total` was added to tell a fall back to files from a starved thread, and stayed 0 in the
+second. An idle cluster at a load of 45 answered a view read in 12 ms (p99 20 ms), of which serving pieces took about 1 ms of CPU.
+None of this has been measured at the full burst rate or on a quiet machine.
+
 **What it costs.** A node that loses a partition, or a race to save, makes up to 30 s of its chain again. Each writer merges only
 its own pieces, so a group is stored once for each node, and the manifest grows with the number of nodes. It has not been run
 beyond three.

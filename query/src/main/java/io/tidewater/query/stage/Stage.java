@@ -6,6 +6,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     private final StageState state;
     private final Manifests manifests;
     private final CatchUp catchUp;
+    private final LongAdder catchUps;
     private final long deleteAfterMillis;
 
     private final Duty loading;
@@ -46,6 +48,10 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         this.onAdvance = onAdvance;
         this.state = new StageState(reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
+        this.catchUps = parts.node()
+                .metrics()
+                .counter(
+                        "piece_catch_ups_total", "Times that a view or search index could not go on from the hot tier");
         this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts);
         History history = new History(kind, maker, parts);
@@ -175,6 +181,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
 
     @Override
     public void wakeCatchUp() {
+        catchUps.increment();
         catchingUp.wake();
     }
 
