@@ -83,3 +83,22 @@ def test_the_catalog_is_read_only_and_names_what_is_missing(client, catalog, tab
     with pytest.raises(NotImplementedError):
         catalog.drop_table(f"default.{table}")
     assert catalog.table_exists(f"default.{table}")
+
+
+def test_files_of_many_pages_read_back(client, catalog, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT, n INTEGER, volts REAL, kind TEXT, note TEXT) WITH (key = 'kind')")
+    rows = [
+        {
+            "id": number * 0x9E3779B97F4A7C15 % 2**64 - 2**63,
+            "n": None if number % 7 == 0 else (-1) ** number * (2**31 - 1 - number),
+            "volts": None if number % 11 == 0 else number % 300 / 4,
+            "kind": f"kind {number % 40}",
+            "note": None if number % 3 == 0 else f"note {number} " * (number % 9),
+        }
+        for number in range(20_000)
+    ]
+
+    client.producer(table).write(rows, "durable")
+
+    found = catalog.load_table(f"default.{table}").scan(selected_fields=tuple(rows[0])).to_arrow().to_pylist()
+    assert sorted(found, key=lambda row: row["id"]) == sorted(rows, key=lambda row: row["id"])
