@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.zip.CRC32;
 
 /**
  * A growing buffer with one cursor, for writing or reading. Eight spare bytes follow whatever has been reserved, so loops
@@ -56,6 +57,13 @@ final class Bytes extends OutputStream {
 
     void writeSignedVarint(long value) {
         writeVarint(value << 1 ^ value >> 63);
+    }
+
+    /** The CRC-32 of some bytes, as Parquet's page headers have it. */
+    static int checksum(byte[] bytes, int offset, int length) {
+        CRC32 crc = new CRC32();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
     }
 
     int readInt() {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -198,11 +197,9 @@ final class ChunkEncoder implements AutoCloseable {
     private void writePage(PageHeader header, boolean compress) throws IOException {
         Bytes body = compress ? compressed : page;
         savedBytes += compress ? page.at - compressPage() : 0;
-        CRC32 crc = new CRC32();
-        crc.update(body.array, 0, body.at);
         header.setUncompressed_page_size(page.at)
                 .setCompressed_page_size(body.at)
-                .setCrc((int) crc.getValue());
+                .setCrc(Bytes.checksum(body.array, 0, body.at));
         Util.writePageHeader(header, chunk);
         chunk.write(body.array, 0, body.at);
     }

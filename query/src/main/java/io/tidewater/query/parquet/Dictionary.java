@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** Numbers the distinct values of a column chunk, if they are few. It keeps its arrays for the next chunk. */
 final class Dictionary {
     /** The table then stays in a core's own cache, and a lookup reads a small dictionary page. */
-    private static final int MAX_ENTRIES = 1 << 14;
+    static final int MAX_ENTRIES = 1 << 14;
 
     private static final int SLOT_BITS = 16;
     private static final int MAX_VALUE_BYTES = 256;

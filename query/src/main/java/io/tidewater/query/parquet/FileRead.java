@@ -4,7 +4,6 @@ import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the pages of one file that may hold rows which a {@link RowFilter} wants, and no others. */
@@ -28,8 +27,8 @@ public final class FileRead {
         this.filter = filter;
         this.only = only;
         List<Footer.Group> groups = footer.groups.stream()
-                .filter(group ->
-                        mayMatch(footer, column -> group.chunks.get(column).extent()))
+                .filter(group -> filter.mayMatch(
+                        footer, column -> group.chunks.get(column).extent()))
                 .toList();
         List<Piece> indexes = groups.stream()
                 .filter(group -> group.pages == null)
@@ -72,20 +71,10 @@ public final class FileRead {
     private void addPages(PageRun group, List<PageRun> found) {
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
-            if (mayMatch(group.footer(), column -> group.extentOf(column, number))) {
+            if (filter.mayMatch(group.footer(), column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }
-    }
-
-    private boolean mayMatch(Footer footer, IntFunction<Extent> extents) {
-        for (Condition condition : filter.conditions) {
-            int column = footer.indexOf(condition.column().fieldId());
-            if (column < 0 || !condition.overlaps(extents.apply(column))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private List<Piece> piecesOf(Footer footer) {

@@ -6,6 +6,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
@@ -25,7 +27,10 @@ public final class Footer {
     /** "PAR1". */
     static final int MAGIC = 0x31524150;
     /** The version names the choice of encodings, which {@link PageDecoder} relies on. */
-    static final String WRITER = "tidewater version 1.0.0 (build pages)";
+    static final String WRITER = "tidewater version 1.1.0 (build pages)";
+
+    /** Lists, for each row group, the checksum of each chunk and then that of its page index. */
+    static final String CHECKSUMS_KEY = "tidewater.crc32";
 
     /** One fetch of this many bytes nearly always brings the footer and the page indexes. */
     private static final int TAIL_BYTES = 256 << 10;
@@ -33,7 +38,9 @@ public final class Footer {
     /** One column of one row group. */
     record Chunk(
             Piece bytes,
+            int checksum,
             boolean compressed,
+            Encoding encoding,
             Extent extent,
             Piece offsetIndex,
             @Nullable Piece columnIndex) {}
@@ -60,9 +67,11 @@ public final class Footer {
         final int rows;
         final long uncompressedBytes;
         final List<Chunk> chunks;
+        final int indexChecksum;
         volatile @Nullable Pages pages;
 
-        Group(int rows, long uncompressedBytes, List<Chunk> chunks) {
+        Group(int rows, long uncompressedBytes, List<Chunk> chunks, int indexChecksum) {
+            this.indexChecksum = indexChecksum;
             this.rows = rows;
             this.uncompressedBytes = uncompressedBytes;
             this.chunks = chunks;
@@ -83,26 +92,64 @@ public final class Footer {
     private Footer(FileMetaData metadata, long sizeBytes) {
         this.sizeBytes = sizeBytes;
         columns = metadata.getSchema().stream().skip(1).map(Storage::columnOf).toList();
-        groups = metadata.getRow_groups().stream().map(this::groupOf).toList();
+        Bytes checksums = new Bytes();
+        checksums.array = Base64.getDecoder()
+                .decode(metadata.getKey_value_metadata().getFirst().getValue());
+        groups = metadata.getRow_groups().stream()
+                .map(group -> groupOf(group, checksums))
+                .toList();
     }
 
     public static Footer read(FileSource file) throws IOException {
         long size = file.sizeBytes();
         file.fetch(List.of(new Piece(Math.max(0, size - TAIL_BYTES), Math.min(size, TAIL_BYTES))));
-        Bytes bytes = file.read(new Piece(size - 8, 8), new Bytes());
-        int length = bytes.readInt();
-        if (bytes.readInt() != MAGIC || length < 0 || length > size - 12) {
-            throw new IOException("The file does not end as Parquet does");
-        }
-        Piece footer = new Piece(size - 8 - length, length);
-        if (length + 8 > TAIL_BYTES) {
-            file.fetch(List.of(footer));
-        }
-        FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(file.read(footer, bytes).array));
+        FileMetaData metadata = Util.readFileMetaData(readVerified(file, true));
         if (!WRITER.equals(metadata.getCreated_by())) {
             throw new IOException("The file was written by %s, and not %s".formatted(metadata.getCreated_by(), WRITER));
         }
         return new Footer(metadata, size);
+    }
+
+    /** The footer's checksum stands just before it, where other readers do not look. */
+    private static ByteArrayInputStream readVerified(FileSource file, boolean fetchRest) throws IOException {
+        long size = file.sizeBytes();
+        Bytes bytes = file.read(new Piece(size - 8, 8), new Bytes());
+        int length = bytes.readInt();
+        PageDecoder.verify(bytes.readInt() == MAGIC && length >= 0 && length <= size - 16);
+        Piece footer = new Piece(size - 12 - length, length + 4L);
+        if (fetchRest && length + 12 > TAIL_BYTES) {
+            file.fetch(List.of(footer));
+        }
+        PageDecoder.verify(file.read(footer, bytes).readInt() == Bytes.checksum(bytes.array, 4, length));
+        return new ByteArrayInputStream(bytes.array, 4, length);
+    }
+
+    /**
+     * Checks the bytes that DuckDB, which verifies nothing, will read for a filter's fields. They must have been fetched.
+     * Row groups that the filter excludes are skipped, as DuckDB skips them.
+     */
+    public void verify(FileSource file, Collection<Integer> fieldIds, RowFilter filter) throws IOException {
+        readVerified(file, false);
+        Bytes buffer = new Bytes();
+        PageDecoder.verify(file.read(new Piece(0, 4), buffer).readInt() == MAGIC);
+        for (Group group : groups) {
+            if (!filter.mayMatch(this, column -> group.chunks.get(column).extent())) {
+                continue;
+            }
+            readVerified(file, group.indexBytes(), group.indexChecksum, buffer);
+            for (int column : fieldIds.stream()
+                    .map(this::indexOf)
+                    .filter(index -> index >= 0)
+                    .toList()) {
+                Chunk chunk = group.chunks.get(column);
+                readVerified(file, chunk.bytes(), chunk.checksum(), buffer);
+            }
+        }
+    }
+
+    private static byte[] readVerified(FileSource file, Piece piece, int checksum, Bytes into) throws IOException {
+        PageDecoder.verify(Bytes.checksum(file.read(piece, into).array, 0, (int) piece.length()) == checksum);
+        return into.array;
     }
 
     /**
@@ -153,7 +200,7 @@ public final class Footer {
         Pages pages = group.pages;
         if (pages == null) {
             Piece whole = group.indexBytes();
-            pages = parsePages(group, file.read(whole, new Bytes()).array, whole.offset());
+            pages = parsePages(group, readVerified(file, whole, group.indexChecksum, new Bytes()), whole.offset());
             group.pages = pages;
         }
         return pages;
@@ -204,7 +251,7 @@ public final class Footer {
         return new ByteArrayInputStream(bytes, (int) (piece.offset() - start), (int) piece.length());
     }
 
-    private Group groupOf(RowGroup group) {
+    private Group groupOf(RowGroup group, Bytes checksums) {
         List<Chunk> chunks = new ArrayList<>();
         for (ColumnChunk chunk : group.getColumns()) {
             ColumnMetaData metadata = chunk.getMeta_data();
@@ -214,7 +261,9 @@ public final class Footer {
                     : metadata.getData_page_offset();
             chunks.add(new Chunk(
                     new Piece(start, metadata.getTotal_compressed_size()),
+                    checksums.readInt(),
                     metadata.getCodec() == CompressionCodec.ZSTD,
+                    metadata.getEncodings().getLast(),
                     statistics.getNull_count() == group.getNum_rows()
                             ? Extent.Special.EMPTY
                             : Extent.parse(
@@ -226,6 +275,6 @@ public final class Footer {
                             ? new Piece(chunk.getColumn_index_offset(), chunk.getColumn_index_length())
                             : null));
         }
-        return new Group(Math.toIntExact(group.getNum_rows()), group.getTotal_byte_size(), chunks);
+        return new Group(Math.toIntExact(group.getNum_rows()), group.getTotal_byte_size(), chunks, checksums.readInt());
     }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.OffsetIndex;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
@@ -45,6 +47,7 @@ final class OutputFile {
     private final Set<Integer> indexedFields;
     private final List<RowGroup> groups = new ArrayList<>();
     private final Bytes indexes = new Bytes();
+    private final Bytes checksums = new Bytes();
     private final Extent[] extents;
     private final long[] nullCounts;
     private long sizeBytes;
@@ -69,6 +72,7 @@ final class OutputFile {
     }
 
     void addRowGroup(int rows, List<Chunk> chunks) throws IOException {
+        int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
             for (int index = 0; index < columns.size(); index++) {
@@ -77,11 +81,13 @@ final class OutputFile {
                 group.setTotal_byte_size(group.getTotal_byte_size() + chunk.uncompressedBytes());
                 extents[index] = extents[index].union(chunk.extent());
                 nullCounts[index] += chunk.nullCount();
+                checksums.writeInt(Bytes.checksum(chunk.bytes(), 0, chunk.bytes().length));
                 out.write(chunk.bytes());
                 sizeBytes += chunk.bytes().length;
             }
         }
         groups.add(group.setTotal_compressed_size(sizeBytes - group.getFile_offset()));
+        checksums.writeInt(Bytes.checksum(indexes.array, indexStart, indexes.at - indexStart));
         rowCount += rows;
     }
 
@@ -95,13 +101,18 @@ final class OutputFile {
         List<SchemaElement> schema = new ArrayList<>();
         schema.add(new SchemaElement("table").setNum_children(columns.size()));
         columns.forEach(column -> schema.add(Storage.elementOf(column)));
+        String listed = Base64.getEncoder().encodeToString(Arrays.copyOf(checksums.array, checksums.at));
+        indexes.writeInt(0);
         int footerStart = indexes.at;
         Util.writeFileMetaData(
                 new FileMetaData(2, schema, rowCount, groups)
                         .setCreated_by(Footer.WRITER)
+                        .setKey_value_metadata(List.of(new KeyValue(Footer.CHECKSUMS_KEY).setValue(listed)))
                         .setColumn_orders(
                                 Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
                 indexes);
+        Bytes.INT.set(
+                indexes.array, footerStart - 4, Bytes.checksum(indexes.array, footerStart, indexes.at - footerStart));
         indexes.writeInt(indexes.at - footerStart);
         indexes.writeInt(Footer.MAGIC);
         try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {

@@ -1,10 +1,10 @@
 package io.tidewater.query.parquet;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.core.schema.Column;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.util.zip.CRC32;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Type;
@@ -26,22 +26,30 @@ final class PageDecoder implements AutoCloseable {
             return;
         }
         Column column = run.footer().columns.get(index);
-        boolean compressed = run.group().chunks.get(index).compressed();
+        Footer.Chunk chunk = run.group().chunks.get(index);
+        boolean compressed = chunk.compressed();
         if (run.dictionaryOf(index).length() > 0) {
             run.file().read(run.dictionaryOf(index), stored);
             PageHeader header = readHeader();
+            verify(header.isSetDictionary_page_header());
             int count = header.getDictionary_page_header().getNum_values();
+            verify(count >= 0 && count <= Dictionary.MAX_ENTRIES);
             dictionary = dictionary.length < count ? new long[count] : dictionary;
-            Plain.read(body(header, compressed), column.type(), out.heap, dictionary, 0, count);
+            Bytes entries = body(header, compressed);
+            int end = entries.at + header.getUncompressed_page_size();
+            Plain.read(entries, column.type(), out.heap, dictionary, 0, count);
+            verify(entries.at == end);
         }
         int first = out.size;
         run.file().read(run.dataOf(index), stored);
         for (int page = run.from(); page < run.to(); page++) {
             PageHeader header = readHeader();
             int next = stored.at + header.getCompressed_page_size();
-            if (header.getData_page_header().getNum_values() != run.pages().rows(page)) {
-                throw new IOException("A page of column %s disagrees with its index".formatted(column.name()));
-            }
+            // No checksum covers a page's header, so what it says is checked against what is known.
+            DataPageHeader data = header.getData_page_header();
+            verify(data != null
+                    && data.getNum_values() == run.pages().rows(page)
+                    && data.getEncoding() == chunk.encoding());
             decode(body(header, compressed), header.getData_page_header(), column, out);
             stored.at = next;
         }
@@ -56,19 +64,25 @@ final class PageDecoder implements AutoCloseable {
         }
     }
 
+    static void verify(boolean intact) throws IOException {
+        if (!intact) {
+            throw new IOException("The file is damaged: a checksum or a page's header does not match");
+        }
+    }
+
     private PageHeader readHeader() throws IOException {
         ByteArrayInputStream in = new ByteArrayInputStream(stored.array, stored.at, stored.array.length - stored.at);
-        PageHeader header = Util.readPageHeader(in);
-        stored.at = stored.array.length - in.available();
-        return header;
+        try {
+            PageHeader header = Util.readPageHeader(in);
+            stored.at = stored.array.length - in.available();
+            return header;
+        } catch (RuntimeException e) {
+            throw new IOException("A page's header is damaged", e);
+        }
     }
 
     private Bytes body(PageHeader header, boolean compressed) throws IOException {
-        CRC32 crc = new CRC32();
-        crc.update(stored.array, stored.at, header.getCompressed_page_size());
-        if (header.getCrc() != (int) crc.getValue()) {
-            throw new IOException("A page is damaged: its checksum does not match");
-        }
+        verify(header.getCrc() == Bytes.checksum(stored.array, stored.at, header.getCompressed_page_size()));
         if (!compressed) {
             return stored;
         }
@@ -76,6 +90,7 @@ final class PageDecoder implements AutoCloseable {
             zstd = new ZstdDecompressCtx();
         }
         int length = header.getUncompressed_page_size();
+        verify(length == Zstd.getFrameContentSize(stored.array, stored.at, header.getCompressed_page_size()));
         inflated.at = 0;
         inflated.reserve(length);
         zstd.decompressByteArray(inflated.array, 0, length, stored.array, stored.at, header.getCompressed_page_size());

@@ -41,11 +41,13 @@ final class Plain {
                 for (int index = from; index < to; index++) {
                     words[index] = (int) Bytes.INT.get(in.array, in.at + 4 * (index - from));
                 }
+                in.at += 4 * (to - from);
             }
             case INT64, DOUBLE -> {
                 for (int index = from; index < to; index++) {
                     words[index] = (long) Bytes.LONG.get(in.array, in.at + 8 * (index - from));
                 }
+                in.at += 8 * (to - from);
             }
             case BYTE_ARRAY -> {
                 int start = in.at;

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,17 @@ public final class RowFilter {
     /** Whether some filter names values of this field, and not just a range. */
     public boolean namesValuesOf(int fieldId) {
         return hashesOf(fieldId).length > 0;
+    }
+
+    /** Whether rows of a file, whose columns have these extents, may meet the filters. */
+    boolean mayMatch(Footer footer, IntFunction<Extent> extents) {
+        for (Condition condition : conditions) {
+            int column = footer.indexOf(condition.column().fieldId());
+            if (column < 0 || !condition.overlaps(extents.apply(column))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     long[] hashesOf(int fieldId) {

@@ -78,6 +78,15 @@ final class OpenFiles implements AutoCloseable {
             prepared.add(prepare(index, preparation));
             fetched = sources.get(index).fetchedBytes() > 0;
         }
+        return finishInParallel(prepared, preparation);
+    }
+
+    /** For a preparation that is real work even on a cached file. */
+    <T> List<T> prepareInParallel(Preparation<T> preparation) {
+        return finishInParallel(new ArrayList<>(), preparation);
+    }
+
+    private <T> List<T> finishInParallel(List<T> prepared, Preparation<T> preparation) {
         if (prepared.size() < files.size()) {
             List<CompletableFuture<T>> rest = new ArrayList<>();
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -107,8 +107,14 @@ final class TaskRun {
      */
     private boolean scanInEngine(OpenFiles files) {
         List<Integer> fields = job.filter(_ -> {}).fieldsRead(task.fileFilter() != null);
-        List<Optional<Path>> paths = files.prepare((file, footer) ->
-                footer.fitsIn(job.columns()) ? Optional.of(file.fetch(footer.piecesFor(fields))) : Optional.empty());
+        List<Optional<Path>> paths = files.prepareInParallel((file, footer) -> {
+            if (!footer.fitsIn(job.columns())) {
+                return Optional.empty();
+            }
+            Path path = file.fetch(footer.piecesFor(fields));
+            footer.verify(file, fields, filter);
+            return Optional.of(path);
+        });
         if (paths.contains(Optional.<Path>empty())) {
             return false;
         }

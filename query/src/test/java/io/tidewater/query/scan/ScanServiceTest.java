@@ -279,17 +279,22 @@ class ScanServiceTest {
         assertThat(failureOf(scan(all(table.cut(), "FROM r")))).hasMessageContaining("store is down");
     }
 
-    @Test
-    void aDamagedCachedPageIsFetchedAgain() throws IOException {
-        write(5, 3_000);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBitFlippedAnywhereInACachedFileNeverChangesAnAnswer(boolean inDuckDb) throws IOException {
+        write(3, 150);
         table.seal("n1");
-        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null);
-        List<List<Object>> rows = Results.rowsOf(scan(request).drain());
-        nodes.get(1).cache.damage();
-        nodes.stream().filter(node -> !node.equals(nodes.get(1))).forEach(node -> node.cache.storeDown = true);
-        Scans.Result again = scan(request);
-        assertThat(Results.rowsOf(again.drain())).isEqualTo(rows);
-        assertThat(again.statistics().cold().fetchedBytes()).isPositive();
+        ScanRequest request =
+                new ScanRequest(table.cut(), null, COLUMNS, List.of(), inDuckDb ? fragment("FROM r") : null);
+        List<List<Object>> rows = expected(table.cut(), null);
+        int replans = 0;
+        for (int flip = 0; flip < 200; flip++) {
+            Scans.Result result = nodes.get(1).scans.scanLocally(request, soon());
+            assertThat(sorted(result)).as("after flip %d", flip).isEqualTo(rows);
+            replans += result.statistics().replans();
+            nodes.get(1).cache.damage(random);
+        }
+        assertThat(replans).isGreaterThan(50);
     }
 
     @ParameterizedTest

@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds exactly the bytes that were asked for, and rubbish everywhere else, so that reading a hole cannot go unnoticed. */
@@ -88,11 +89,11 @@ final class SparseCache implements FileCache {
         present.remove(key);
     }
 
-    /** Flips a bit in the middle of each cached file. */
-    synchronized void damage() throws IOException {
+    /** Flips a bit somewhere in each cached file. */
+    synchronized void damage(Random random) throws IOException {
         for (String key : present.keySet()) {
             byte[] bytes = Files.readAllBytes(directory.resolve(key));
-            bytes[bytes.length / 2] ^= 1;
+            bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
             Files.write(directory.resolve(key), bytes);
         }
     }
