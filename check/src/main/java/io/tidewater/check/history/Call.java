@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** What every request has: whom it went to, when it began, and how it failed if it did. */
 public record Call(String node, long startMicros, @Nullable Failure failure) {
     public static final String NO_ANSWER = "NO_ANSWER";
+    public static final String NOT_FOUND = "NOT_FOUND";
     public static final String POSITION_LOST = "POSITION_LOST";
 
     /**

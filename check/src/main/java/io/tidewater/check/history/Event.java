@@ -103,6 +103,15 @@ public sealed interface Event {
      */
     record Listing(Call call, List<Placed> batches, boolean complete) implements Exchange {}
 
+    /** A statement about one of the side tables, which hold no rows. */
+    record Definition(Call call, Verb verb, String table) implements Exchange {
+        public enum Verb {
+            CREATE,
+            DROP,
+            SELECT
+        }
+    }
+
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
         public static final int FORMAT = 1;

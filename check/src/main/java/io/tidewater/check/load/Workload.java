@@ -19,6 +19,7 @@ public final class Workload {
     private static final int READERS = 6;
     private static final long READ_GAP_MILLIS = 50;
     private static final long WATCH_GAP_MILLIS = 40;
+    private static final long DEFINE_GAP_MILLIS = 1_000;
     private static final long LIST_GAP_MILLIS = 1_000;
     /** However large the table grows, an observer rests about as long as it worked, up to this. */
     private static final long MAX_REST_MILLIS = 1_000;
@@ -52,6 +53,7 @@ public final class Workload {
             observe(new Reader(session, random.split())::step, READ_GAP_MILLIS);
         }
         session.nodes.forEach(node -> observe(new Watcher(session, node, random.split())::step, WATCH_GAP_MILLIS));
+        observe(new Definer(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.check.rule;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Exchange;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Wait;
@@ -43,6 +44,7 @@ final class ErrorsProper implements Rule {
                     case FENCED -> Set.of("FENCED");
                     case IMPOSTOR -> Set.of("SEQUENCE_REUSED");
                 };
+            case Definition definition when definition.verb() != Definition.Verb.CREATE -> Set.of(Call.NOT_FOUND);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Read read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

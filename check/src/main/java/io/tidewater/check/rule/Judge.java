@@ -27,6 +27,7 @@ public final class Judge {
             new WatermarksRise(),
             new StatusFinal(),
             new RefusalsAddNothing(),
+            new DefinitionsKept(),
             new ErrorsProper(),
             new PlannedChangesFailNothing(),
             new AllSettled(),

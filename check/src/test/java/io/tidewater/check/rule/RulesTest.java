@@ -15,6 +15,7 @@ import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Event.Definition.Verb;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
@@ -281,6 +282,25 @@ class RulesTest {
                         "MakesProgress",
                         "a node that ends",
                         story -> story.listed(A).add(new Event.Exited("n1", ""))));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> definitions() {
+        return Stream.of(
+                catches(
+                        "DefinitionsKept",
+                        "a table lost in a restore",
+                        story -> story.define(Verb.CREATE, null)
+                                .listed(A)
+                                .restore()
+                                .define(Verb.SELECT, error(404, Call.NOT_FOUND, ""))),
+                catches(
+                        "DefinitionsKept",
+                        "a dropped table that is read",
+                        story -> story.define(Verb.CREATE, null)
+                                .define(Verb.DROP, null)
+                                .define(Verb.SELECT, null)
+                                .listed(A)));
     }
 
     private static DynamicTest catchesRead(

@@ -100,6 +100,10 @@ final class Story {
                 call(null), Stream.of(receipts).map(Story::placed).toList(), true));
     }
 
+    Story define(Event.Definition.Verb verb, Failure failure) {
+        return add(new Event.Definition(call(failure), verb, "side"));
+    }
+
     Story crash() {
         return add(new Event.Fault("kill", "n1", true));
     }
