@@ -90,7 +90,10 @@ public abstract class CheckCommand implements Callable<Integer> {
         command.addAll(options.toArguments());
         command.addAll(List.of("--dir=" + directory, "--port=" + options.port));
         Process copy = new ProcessBuilder(command).redirectErrorStream(true).start();
-        Runtime.getRuntime().addShutdownHook(new Thread(copy::destroy));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            copy.destroy();
+            copy.onExit().join();
+        }));
         try (BufferedReader lines = copy.inputReader()) {
             lines.lines().forEach(out()::println);
         }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 
 /** The shape of a run. */
 public final class CheckOptions {
+    private static final int REPLICAS = 3;
     private static final int MAX_PRODUCERS = 10_000;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to go on starting faults. Default: 120")
@@ -75,11 +76,17 @@ public final class CheckOptions {
             throw new IllegalArgumentException(
                     "--seconds, --rate, --partitions and --producers must be positive, and --producers at most 10,000");
         }
+        if (nodes <= REPLICAS && faultKinds().contains(FaultKind.DRAIN)) {
+            throw new IllegalArgumentException(
+                    "A drain needs --nodes 4 or more, so that the replicas have somewhere to go");
+        }
     }
 
     List<FaultKind> faultKinds() {
         if (faults.equals(List.of("all"))) {
-            return List.of(FaultKind.values());
+            return Arrays.stream(FaultKind.values())
+                    .filter(kind -> kind != FaultKind.DRAIN || nodes > REPLICAS)
+                    .toList();
         }
         return faults.equals(List.of("none"))
                 ? List.of()

@@ -17,16 +17,26 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run, from starting the cluster to killing it. It leaves a history and passes no judgment. */
 record Run(CheckOptions options, Testbed testbed, @Nullable Network network, PrintWriter out) {
+    private static final long STOP_MILLIS = 10_000;
     private static final long DDL_MILLIS = 60_000;
 
     void play(List<FaultKind> kinds, Path historyFile) throws IOException, InterruptedException {
-        // The processes are daemons, and would outlive a run that is cut short.
-        Thread reaper = new Thread(this::killAll);
+        Thread player = Thread.currentThread();
+        CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+        // The processes are daemons, and would outlive a run that is cut short. The player stops first, or it would
+        // take their end for a crash and start them again.
+        Thread reaper = new Thread(() -> {
+            player.interrupt();
+            stopped.completeOnTimeout(false, STOP_MILLIS, TimeUnit.MILLISECONDS).join();
+            killAll();
+        });
         Runtime.getRuntime().addShutdownHook(reaper);
         try (History history = new History(historyFile);
                 Http http = new Http(testbed, history)) {
@@ -35,6 +45,7 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
             play(kinds, history, http);
             history.record(new Event.Finished());
         } finally {
+            stopped.complete(true);
             killAll();
             Runtime.getRuntime().removeShutdownHook(reaper);
         }
