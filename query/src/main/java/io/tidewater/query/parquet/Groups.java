@@ -74,7 +74,7 @@ final class Groups {
         rowCount = 0;
     }
 
-    private int size() {
+    int size() {
         return levels.isEmpty() ? Long.signum(rowCount) : levels.getLast().size;
     }
 

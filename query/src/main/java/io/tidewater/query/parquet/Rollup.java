@@ -67,7 +67,7 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
                 .toList();
     }
 
-    List<Column> resultColumns() {
+    public List<Column> resultColumns() {
         List<Column> columns = new ArrayList<>();
         keys.forEach(
                 key -> columns.add(new Column(columns.size(), "", key.column().type(), true)));

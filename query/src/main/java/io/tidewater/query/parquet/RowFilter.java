@@ -10,6 +10,7 @@ import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowFilter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int STEP_ROWS = 2048;
+    private static final int FEW_GROUPS = 1024;
 
     /** Rows whose columns can be loaded one at a time. */
     interface Rows<E extends Exception> {
@@ -65,6 +67,9 @@ public final class RowFilter {
     private List<Column> columns;
     private BatchBuilder output;
     private @Nullable Groups groups;
+    /** Whether the groups have been too many to take, at some time since the last flush. */
+    private boolean manyGroups;
+
     private int[] selected = new int[0];
     private @Nullable Column time;
     private long floor;
@@ -158,8 +163,27 @@ public final class RowFilter {
         }
     }
 
+    /** Every column is taken from the batch by its field ID, those of a position too. */
+    public void add(ColumnBatch batch) {
+        add(batch.rowCount(), (fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), null);
+    }
+
+    /**
+     * Takes the rollup of exactly the rows that were added since the last call or flush, which is then not passed on. If
+     * its groups are many it takes nothing, and neither do later calls until a flush.
+     */
+    public Optional<List<ColumnBatch>> takeFewGroups() {
+        if (groups == null || manyGroups || groups.size() > FEW_GROUPS) {
+            manyGroups = true;
+            return Optional.empty();
+        }
+        groups.drainTo(output, () -> {});
+        return Optional.of(output.rowCount() == 0 ? List.of() : List.of(output.build()));
+    }
+
     /** Passes on the rows that are still held. */
     public void flush() {
+        manyGroups = false;
         if (groups != null) {
             groups.drainTo(output, this::sendIfFull);
         }
@@ -223,6 +247,7 @@ public final class RowFilter {
             groups.add(source, selected, count);
             if (groups.isFull()) {
                 flush();
+                manyGroups = true;
             }
         }
     }

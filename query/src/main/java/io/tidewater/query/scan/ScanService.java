@@ -34,7 +34,8 @@ public final class ScanService implements Scans, AutoCloseable {
         HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
-        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files, maxRollupRows));
+        KeptRollups rollups = new KeptRollups(node.memoryBytes() / 256);
+        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files, rollups, maxRollupRows));
         timer.scheduleWithFixedDelay(hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         cluster.subscribe(this::abandonSilentNodes);
     }

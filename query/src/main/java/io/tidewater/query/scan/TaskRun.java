@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out one task on a worker's thread: first its hot ranges, then its files. */
 final class TaskRun {
@@ -34,7 +35,13 @@ final class TaskRun {
      *
      * @param maxRollupRows a rollup runs on one thread, so beyond this DuckDB is quicker with its many
      */
-    record Tools(Engine engine, HotTier hotTier, HotKeys hotKeys, OpenFiles.Shared files, long maxRollupRows) {}
+    record Tools(
+            Engine engine,
+            HotTier hotTier,
+            HotKeys hotKeys,
+            OpenFiles.Shared files,
+            KeptRollups rollups,
+            long maxRollupRows) {}
 
     private final Tools tools;
     private final Task task;
@@ -42,6 +49,9 @@ final class TaskRun {
     private final Exchange exchange;
     private final RowFilter filter;
     private final boolean picksRows;
+    /** Null unless the task is a rollup that reads more than a few keys. */
+    private final KeptRollups.@Nullable Use kept;
+
     private List<ColumnBatch> picked = new ArrayList<>();
     private long pickedBytes;
     private int fragments;
@@ -54,13 +64,19 @@ final class TaskRun {
         RowFilter rollup = job.rollup(exchange::add);
         this.picksRows = job.picksRows() || rollup != null;
         this.filter = rollup != null ? rollup : job.filter(job.sql() == null ? exchange::add : this::pick);
+        this.kept = rollup == null || job.key() != null
+                ? null
+                : tools.rollups()
+                        .useFor(
+                                job,
+                                Objects.requireNonNull(
+                                        Objects.requireNonNull(job.sql()).rollup()),
+                                exchange::add);
     }
 
     void run() {
         long startNanos = System.nanoTime();
-        PositionRanges candidates = job.key() == null || task.hot().isEmpty()
-                ? task.hot()
-                : tools.hotKeys().candidates(job.tableId(), job.key(), filter, task.hot());
+        PositionRanges candidates = task.hot().isEmpty() ? task.hot() : hotToRead();
         PositionRanges missing = PositionRanges.EMPTY;
         long hotRows = 0;
         long hotBytes = 0;
@@ -73,7 +89,7 @@ final class TaskRun {
                     hotRows += batch.rowCount();
                     hotBytes += batch.batch().sizeBytes();
                 }
-                readHot(rows.batches());
+                readHot(rows.batches(), rows.covered());
             }
             exchange.bePatientFor(Long.MAX_VALUE);
         }
@@ -82,9 +98,19 @@ final class TaskRun {
         exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
     }
 
-    private void readHot(List<HotBatch> batches) {
+    private PositionRanges hotToRead() {
+        if (job.key() != null) {
+            return tools.hotKeys().candidates(job.tableId(), job.key(), filter, task.hot());
+        }
+        return kept == null ? task.hot() : kept.sendHot(task.hot());
+    }
+
+    private void readHot(List<HotBatch> batches, PositionRanges ranges) {
         if (picksRows) {
             filter.addAll(batches, exchange::check);
+            if (kept != null) {
+                kept.keepHot(ranges, filter);
+            }
             finishPicking();
         } else if (!batches.isEmpty()) {
             runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
@@ -94,8 +120,14 @@ final class TaskRun {
     private Tier readCold() {
         long startNanos = System.nanoTime();
         fragments = 0;
-        try (OpenFiles files = new OpenFiles(tools.files(), task.files(), exchange.deadline())) {
-            long rows = picksRows || !scanInEngine(files) ? pickFrom(files) : rowsInFiles();
+        List<StoredFile> unread = new ArrayList<>();
+        for (StoredFile file : task.files()) {
+            if (kept == null || task.fileFilter() != null || !kept.sendFile(file.key())) {
+                unread.add(file);
+            }
+        }
+        try (OpenFiles files = new OpenFiles(tools.files(), unread, exchange.deadline())) {
+            long rows = picksRows || !scanInEngine(files) ? pickFrom(files, unread) : rowsIn(unread);
             long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
             return new Tier(fragments, task.files().size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
         }
@@ -125,12 +157,12 @@ final class TaskRun {
     }
 
     /** Returns how many rows were in the pages that it read. */
-    private long pickFrom(OpenFiles files) {
+    private long pickFrom(OpenFiles files, List<StoredFile> stored) {
         RowFilter.Positions only = task.fileFilter() == null ? null : new RangeLookup(task.fileFilter())::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
         if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files)) {
-            return rowsInFiles();
+            return rowsIn(stored);
         }
         for (int index = 0; index < reads.size(); index++) {
             try {
@@ -138,13 +170,16 @@ final class TaskRun {
             } catch (IOException | IndexOutOfBoundsException e) {
                 throw files.unreadable(index, e);
             }
+            if (kept != null && only == null) {
+                kept.keepFile(stored.get(index).key(), filter);
+            }
         }
         finishPicking();
         return rows;
     }
 
-    private long rowsInFiles() {
-        return task.files().stream().mapToLong(StoredFile::rowCount).sum();
+    private static long rowsIn(List<StoredFile> files) {
+        return files.stream().mapToLong(StoredFile::rowCount).sum();
     }
 
     private void pick(ColumnBatch batch) {

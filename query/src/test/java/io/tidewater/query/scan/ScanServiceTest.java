@@ -198,6 +198,59 @@ class ScanServiceTest {
         assertThat(totals.getFirst()).hasSize(73).isEqualTo(totals.getLast());
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 3_600_000_000L})
+    void aRepeatedRollupIsExactAtEveryCutAndLimit(long step) {
+        Rollup rollup = new Rollup(
+                List.of(new Rollup.Key(TIME, step)), List.of(new Rollup.Measure(Rollup.Function.SUM, AMOUNT)));
+        List<Cut> cuts = new ArrayList<>();
+        for (int round = 0; round < 150; round++) {
+            write(random.nextInt(8), round % 30 == 0 ? 1_000 : 30);
+            cuts.add(table.cut());
+            if (round % 50 == 49) {
+                table.compact(Cut.NO_FLOOR);
+            }
+            nodes.forEach(node -> node.catalogLag = random.nextInt(2));
+            Cut cut = random.nextInt(5) == 0 ? cuts.get(random.nextInt(cuts.size())) : cuts.getLast();
+            // The limit mostly rises. At times it falls, or lies inside a bucket.
+            long lower =
+                    (round / 4 + random.nextInt(2)) * 3_600_000_000L + (random.nextInt(8) == 0 ? 1_800_000_000 : 0);
+            List<ColumnFilter> filters = List.of(new ColumnFilter(TIME.fieldId(), lower, null, List.of()));
+            Statement sums = Statement.of("SELECT %s, sum(c5)::DECIMAL(38,0) FROM r WHERE epoch_us(c4) >= %d GROUP BY 1"
+                    .formatted(step == 1 ? "c4" : "date_trunc('hour', c4)", lower));
+            assertThat(totalsOf(cut, filters, new ScanRequest.Fragment("r", sums, rollup)))
+                    .isNotEmpty()
+                    .isEqualTo(totalsOf(cut, filters, new ScanRequest.Fragment("r", sums)));
+        }
+    }
+
+    @Test
+    void aRepeatedRollupReadsOnlyNewRows() {
+        write(60, 300);
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.SUM, AMOUNT)));
+        ScanRequest.Fragment fragment =
+                new ScanRequest.Fragment("r", Statement.of("SELECT sum(c5)::DECIMAL(38,0) FROM r"), rollup);
+        List<Long> rowsRead = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
+            assertThat(result.drain()).isNotEmpty();
+            rowsRead.add(result.statistics().hot().rows()
+                    + result.statistics().cold().rows());
+        }
+        assertThat(rowsRead.getFirst()).isPositive();
+        assertThat(rowsRead.getLast()).isZero();
+    }
+
+    private Map<Object, BigDecimal> totalsOf(Cut cut, List<ColumnFilter> filters, ScanRequest.Fragment fragment) {
+        Map<Object, BigDecimal> totals = new HashMap<>();
+        Results.rowsOf(scan(new ScanRequest(cut, null, SCHEMA.columns(), filters, fragment))
+                        .drain())
+                .stream()
+                .filter(row -> row.get(1) != null)
+                .forEach(row -> totals.merge(row.get(0), (BigDecimal) row.get(1), BigDecimal::add));
+        return totals;
+    }
+
     @Test
     void aScanWithoutRowsStillHasColumns() {
         Scans.Result result = scan(all(table.cut(), "SELECT sum(c3) AS total FROM r"));
