@@ -30,9 +30,6 @@ final class LogThread implements Executor {
     /** What a task counts for beyond the bytes that it carries. */
     private static final int TASK_BYTES = 256;
 
-    /** A write this big is worth a round of its own. */
-    private static final long URGENT_BYTES = 64 << 10;
-
     /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
     private static final int FEW_WRITES_PER_TICK = 40;
 
@@ -90,7 +87,8 @@ final class LogThread implements Executor {
     /** One thread's writes keep their order. */
     void submitWrite(Runnable work, Runnable reject, long bytes) {
         enqueue(writes, new Task(work, reject, TASK_BYTES + bytes));
-        if (bytes >= URGENT_BYTES) {
+        // While small writes linger a round is never far off, so only a full turn is worth one of its own.
+        if (queuedBytes.get() >= TURN_BYTES) {
             urgentWrite = true;
         }
         if (urgentWrite || !lingering) {

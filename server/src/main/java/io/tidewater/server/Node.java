@@ -87,7 +87,7 @@ public final class Node implements AutoCloseable {
         Gatekeeper gatekeeper = new Gatekeeper(secret, settings.get(NodeSettings.ADMIN_KEY));
 
         // Clients' sockets have threads of their own, so that thousands of them cannot delay replies between nodes.
-        Network inbound = own(new Network("native", Math.ceilDiv(own.cores(), 4)));
+        Network inbound = own(Network.paced("native", Math.ceilDiv(own.cores(), 4)));
         Network outbound = own(new Network("peers", 1));
         Network web = own(new Network("http", Math.ceilDiv(own.cores(), 8)));
         Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(gatekeeper::admit);

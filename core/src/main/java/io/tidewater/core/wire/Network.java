@@ -7,6 +7,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -31,10 +33,20 @@ public final class Network implements AutoCloseable {
     private final EventLoopGroup loops;
 
     public Network(String name, int threads) {
-        loops = new MultiThreadIoEventLoopGroup(
-                threads,
-                new DefaultThreadFactory(name, true),
-                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        this(name, threads, false);
+    }
+
+    private Network(String name, int threads, boolean paced) {
+        ThreadFactory factory = new DefaultThreadFactory(name, true);
+        IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        loops = paced
+                ? new PacedLoops(threads, factory, handlers)
+                : new MultiThreadIoEventLoopGroup(threads, factory, handlers);
+    }
+
+    /** Under thousands of messages a second from many connections, its threads take them a millisecond's worth at a time. */
+    public static Network paced(String name, int threads) {
+        return new Network(name, threads, true);
     }
 
     /** Reads {@code host:port}. */

@@ -1,0 +1,38 @@
+package io.tidewater.core.wire;
+
+import static io.tidewater.core.wire.Pacer.PERIOD_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PacerTest {
+    private final Pacer pacer = new Pacer(0);
+    private long nowNanos;
+
+    @Test
+    void aLightlyLoadedLoopNeverRests() {
+        poll(100, PERIOD_NANOS / 2, 1);
+        assertThat(pacer.restNanos(nowNanos)).isZero();
+    }
+
+    @Test
+    void aBusyLoopRestsForWhatItsWorkLeftOfThePeriod() {
+        poll(500, PERIOD_NANOS / 10, 1);
+        assertThat(pacer.restNanos(nowNanos + PERIOD_NANOS / 4)).isEqualTo(3 * PERIOD_NANOS / 4);
+        assertThat(pacer.restNanos(nowNanos + 2 * PERIOD_NANOS)).isZero();
+    }
+
+    @Test
+    void restingEndsWhenItGathersTooLittle() {
+        poll(500, PERIOD_NANOS / 10, 1);
+        poll(50, PERIOD_NANOS, 1);
+        assertThat(pacer.restNanos(nowNanos)).isZero();
+    }
+
+    private void poll(int times, long gapNanos, int readySockets) {
+        for (int time = 0; time < times; time++) {
+            nowNanos += gapNanos;
+            pacer.polled(nowNanos, readySockets);
+        }
+    }
+}
