@@ -4,6 +4,9 @@ import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One node's share of the machine. */
@@ -34,6 +37,11 @@ record NodeSize(int cores, long memoryBytes) {
 
     /** With one processor the JVM would choose a collector whose pauses outlast a lease. */
     List<String> jvmFlags() {
-        return List.of("-Xmx" + ((memoryBytes / 8 * 3) >> 20) + "m", "-XX:ActiveProcessorCount=" + Math.max(2, cores));
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xmx" + ((memoryBytes / 8 * 3) >> 20) + "m", "-XX:ActiveProcessorCount=" + Math.max(2, cores)));
+        if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+            flags.add("-XX:+UseTransparentHugePages");
+        }
+        return flags;
     }
 }
