@@ -22,6 +22,8 @@ import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.postgres.Keys;
+import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.route.LeaderRouter;
 import io.tidewater.server.route.Tables;
 import io.tidewater.server.service.Services;
@@ -46,6 +48,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +61,7 @@ public final class Node implements AutoCloseable {
     /** Every setting that a node knows. */
     public static final List<Setting<?>> SETTINGS = Stream.of(
                     NodeSettings.ALL,
+                    PostgresServer.SETTINGS,
                     ControlPart.SETTINGS,
                     LogPart.SETTINGS,
                     ObjectsPart.SETTINGS,
@@ -167,6 +171,8 @@ public final class Node implements AutoCloseable {
         new IcebergEndpoints(services, lake, routes);
         new OperatorEndpoints(self, control, context.metrics(), routes);
         ConsolePages.addTo(routes);
+        Keys keys = Keys.ofAdmin(settings.get(NodeSettings.ADMIN_KEY));
+        own(new PostgresServer(context, own.postgresAddress(), services, keys, Optional::empty));
         routes.markComplete();
         LOG.info(
                 "Node {} listens on http://{} and, for native clients, on {}",

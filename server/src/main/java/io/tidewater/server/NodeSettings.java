@@ -78,6 +78,10 @@ final class NodeSettings {
         return listenAddress(1);
     }
 
+    InetSocketAddress postgresAddress() {
+        return listenAddress(2);
+    }
+
     int cores() {
         return settings.get(CORES) > 0
                 ? settings.get(CORES)

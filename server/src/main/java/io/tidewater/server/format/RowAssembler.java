@@ -105,6 +105,10 @@ public final class RowAssembler {
         }
     }
 
+    public long sizeBytes() {
+        return builder.sizeBytes();
+    }
+
     public int rowCount() {
         return rows;
     }

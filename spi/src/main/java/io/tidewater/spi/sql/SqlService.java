@@ -3,13 +3,19 @@ package io.tidewater.spi.sql;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs statements with this node as coordinator. Calls block, so make them from a virtual thread. */
 public interface SqlService {
     /** The types of a statement's parameters and result. */
     record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
 
-    QueryResult execute(QueryRequest request, Access access);
+    default QueryResult execute(QueryRequest request, Access access) {
+        return execute(request, access, new CompletableFuture<>());
+    }
+
+    /** The statement is cancelled when {@code cancel} completes, even while this call still blocks. */
+    QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel);
 
     /** Finds a statement's types without running it. */
     Description describe(String sql, Access access);

@@ -26,6 +26,7 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -73,8 +74,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     @Override
-    public QueryResult execute(QueryRequest request, Access access) {
+    public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         RunningQuery query = log.begin(request, access);
+        cancel.thenRun(() -> query.end(RunningQuery.cancelled()));
         try {
             return run(parse(request.sql()), query);
         } catch (RuntimeException | StackOverflowError e) {

@@ -1,0 +1,227 @@
+package io.tidewater.server.postgres;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.server.postgres.session.Portal;
+import io.tidewater.server.postgres.session.Prepared;
+import io.tidewater.server.postgres.session.Runner;
+import io.tidewater.server.postgres.session.Session;
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.statement.StatementParser;
+import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.RowEncoder;
+import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.MessageReader;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers a logged-in client's messages, one at a time, until it leaves. */
+final class Conversation {
+    private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
+
+    private final Session session;
+    private final MessageReader in;
+    private final MessageWriter out;
+    private final Allowance memory;
+    private final Runner runner;
+
+    /** After an error in an extended query, all is ignored up to the next Sync. */
+    private boolean skipping;
+
+    Conversation(Session session, MessageReader in, MessageWriter out, Allowance memory) {
+        this.session = session;
+        this.in = in;
+        this.out = out;
+        this.memory = memory;
+        runner = new Runner(session, in, out, memory);
+    }
+
+    /** A {@link PostgresException} from here ends the connection. */
+    void run() throws IOException {
+        ready();
+        while (true) {
+            try {
+                Message message = in.next();
+                if (message.type() == 'X') {
+                    return;
+                }
+                if (!skipping || message.type() == 'S') {
+                    answer(message);
+                }
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            } catch (RuntimeException e) {
+                report(e);
+            }
+        }
+    }
+
+    private void answer(Message message) throws IOException {
+        switch (message.type()) {
+            case 'Q' -> query(message);
+            case 'P' -> parse(message);
+            case 'B' -> bind(message);
+            case 'D' -> describe(message);
+            case 'E' -> execute(message);
+            case 'C' -> close(message);
+            case 'H' -> out.flush();
+            case 'S' -> ready();
+            case 'F' -> throw SqlState.NOT_SUPPORTED.error("The function call message is not supported");
+            case 'd', 'c', 'f' -> {
+                // What is left of a COPY that has failed.
+            }
+            default -> throw new ProtocolException("No message has the type " + (int) message.type());
+        }
+    }
+
+    private void report(RuntimeException failure) {
+        if (in.lastRequestType() == 'd') {
+            return;
+        }
+        if (!(failure instanceof PostgresException)
+                && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
+            LOG.error("A PostgreSQL statement failed unexpectedly", failure);
+        }
+        PostgresException error = session.fail(failure);
+        if (error.state() == SqlState.INVALID_AUTHORIZATION) {
+            throw error;
+        }
+        if (skipping) {
+            return;
+        }
+        out.error(error);
+        if (in.lastRequestType() == 'Q' || in.lastRequestType() == 'F') {
+            ready();
+        } else {
+            skipping = true;
+            out.flush();
+        }
+    }
+
+    private void ready() {
+        skipping = false;
+        char status = session.endRequest();
+        session.reportSettings((name, value) ->
+                out.send('S', body -> MessageWriter.writeString(MessageWriter.writeString(body, name), value)));
+        out.send('Z', body -> body.writeByte(status));
+        out.flush();
+    }
+
+    private void query(Message message) throws IOException {
+        String text = message.string();
+        message.end();
+        for (Statement statement : StatementParser.parse(text)) {
+            Portal portal = new Portal(new Prepared(statement, List.of()), List.of(), List.of());
+            session.portals().put("", portal, memory.another(), 0);
+            runner.describe(portal).ifPresent(rows -> out.send('T', rows::describe));
+            runner.execute(portal, 0);
+        }
+        ready();
+    }
+
+    private void parse(Message message) {
+        String name = message.string();
+        List<Statement> statements = StatementParser.parse(message.string());
+        List<Integer> oids = message.list(message::integer);
+        message.end();
+        if (statements.size() > 1) {
+            throw SqlState.SYNTAX_ERROR.error("A prepared statement cannot hold several statements");
+        }
+        session.statements()
+                .put(name, new Prepared(statements.getFirst(), oids), memory.another(), message.sizeBytes());
+        out.send('1');
+    }
+
+    private void bind(Message message) {
+        String name = message.string();
+        Prepared prepared = session.statements().get(message.string());
+        List<Boolean> formats = formats(message);
+        List<Optional<ByteBuffer>> values = message.list(() -> Optional.ofNullable(message.value()));
+        List<Boolean> resultFormats = formats(message);
+        message.end();
+        boolean[] binary = RowEncoder.spread(formats, values.size());
+        List<@Nullable Object> parameters = new ArrayList<>();
+        for (Optional<ByteBuffer> value : values) {
+            int index = parameters.size();
+            parameters.add(value.map(bytes -> Parameters.read(
+                            bytes, binary[index], prepared.declaredOid(index), () -> inferredOid(prepared, index)))
+                    .orElse(null));
+        }
+        session.portals()
+                .put(name, new Portal(prepared, parameters, resultFormats), memory.another(), message.sizeBytes());
+        out.send('2');
+    }
+
+    private int inferredOid(Prepared prepared, int index) {
+        List<Integer> oids = runner.parameterOids(prepared);
+        if (index >= oids.size()) {
+            throw SqlState.PROTOCOL_VIOLATION.error("Bind has more values than the statement has parameters");
+        }
+        return oids.get(index);
+    }
+
+    private void describe(Message message) {
+        boolean ofStatement = namesStatement(message);
+        String name = message.string();
+        message.end();
+        Optional<RowEncoder> rows;
+        if (ofStatement) {
+            Prepared prepared = session.statements().get(name);
+            List<ResultColumn> columns = runner.describe(prepared);
+            List<Integer> oids = runner.parameterOids(prepared);
+            out.send('t', body -> {
+                body.writeShort(oids.size());
+                oids.forEach(body::writeInt);
+            });
+            rows = columns.isEmpty() ? Optional.empty() : Optional.of(new RowEncoder(columns, List.of()));
+        } else {
+            rows = runner.describe(session.portals().get(name));
+        }
+        rows.ifPresentOrElse(encoder -> out.send('T', encoder::describe), () -> out.send('n'));
+    }
+
+    private void execute(Message message) throws IOException {
+        Portal portal = session.portals().get(message.string());
+        int maxRows = message.integer();
+        message.end();
+        runner.execute(portal, maxRows);
+    }
+
+    private void close(Message message) {
+        (namesStatement(message) ? session.statements() : session.portals()).remove(message.string());
+        message.end();
+        out.send('3');
+    }
+
+    private static boolean namesStatement(Message message) {
+        char kind = message.letter();
+        if (kind != 'S' && kind != 'P') {
+            throw SqlState.PROTOCOL_VIOLATION.error("A message names neither a statement nor a portal");
+        }
+        return kind == 'S';
+    }
+
+    /** True stands for binary. */
+    private static List<Boolean> formats(Message message) {
+        return message.list(() -> {
+            int code = message.unsignedShort();
+            if (code > 1) {
+                throw SqlState.PROTOCOL_VIOLATION.error("No format has the code " + code);
+            }
+            return code == 1;
+        });
+    }
+}

@@ -1,0 +1,29 @@
+package io.tidewater.server.postgres;
+
+import io.tidewater.spi.sql.Access;
+import java.util.List;
+
+/** The API keys that may log in, as SCRAM verifiers. The salt is sent before the key is known, so all share one. */
+public interface Keys {
+    /** What proves a key without being one: RFC 5802's StoredKey and ServerKey. */
+    record Verifier(byte[] storedKey, byte[] serverKey, Access access) {
+        public static Verifier of(String key, byte[] salt, Access access) {
+            return Scram.verifier(key, salt, access);
+        }
+    }
+
+    /** If not, everyone is let in with every right. */
+    boolean required();
+
+    byte[] salt();
+
+    /** It is asked for every statement, so that a revoked key stops working at once, and must not block. */
+    List<Verifier> verifiers();
+
+    /** One key with every right, or no need for any if it is empty. */
+    static Keys ofAdmin(String key) {
+        record One(boolean required, byte[] salt, List<Verifier> verifiers) implements Keys {}
+        byte[] salt = Scram.randomBytes();
+        return new One(!key.isEmpty(), salt, key.isEmpty() ? List.of() : List.of(Verifier.of(key, salt, Access.ALL)));
+    }
+}

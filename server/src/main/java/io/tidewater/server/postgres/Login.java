@@ -1,0 +1,119 @@
+package io.tidewater.server.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.MessageReader;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.sql.Access;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What a client's startup message and password have established.
+ *
+ * @param settings by their names in lower case
+ * @param access gives the key's rights as they are now, and fails once it is revoked
+ */
+record Login(Map<String, String> settings, Supplier<Access> access) {
+    private static final int VERSION = 3 << 16;
+    private static final String DATABASE = "tidewater";
+    private static final Pattern OPTION = Pattern.compile("\\s*(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|[^\\s\\\\])*+)\\s*");
+    private static final int AUTHENTICATION_OK = 0;
+    private static final int SASL = 10;
+    private static final int SASL_CONTINUE = 11;
+    private static final int SASL_FINAL = 12;
+
+    static Login perform(int version, Message startup, Keys keys, MessageReader in, MessageWriter out)
+            throws IOException {
+        if (version >> 16 != VERSION >> 16) {
+            throw SqlState.NOT_SUPPORTED.error("This server speaks version 3.0 of the protocol");
+        }
+        Map<String, String> settings = new HashMap<>();
+        for (String name = startup.string(); !name.isEmpty(); name = startup.string()) {
+            settings.put(name.toLowerCase(Locale.ROOT), startup.string());
+        }
+        startup.end();
+        declineExtensions(version, settings, out);
+        Supplier<Access> access = keys.required() ? authenticate(keys, in, out) : () -> Access.ALL;
+        out.send('R', body -> body.writeInt(AUTHENTICATION_OK));
+
+        // A client that names no database asks for the one that is called like its user.
+        String user = settings.remove("user");
+        String database = settings.remove("database");
+        if (database != null && !database.equals(DATABASE) && !database.equals(user)) {
+            throw SqlState.UNKNOWN_DATABASE.error("The only database is " + DATABASE);
+        }
+        String options = settings.remove("options");
+        if (options != null) {
+            addOptions(options, settings);
+        }
+        return new Login(settings, access);
+    }
+
+    private static void declineExtensions(int version, Map<String, String> settings, MessageWriter out) {
+        List<String> extensions = settings.keySet().stream()
+                .filter(name -> name.startsWith("_pq_."))
+                .toList();
+        if (version != VERSION || !extensions.isEmpty()) {
+            extensions.forEach(settings::remove);
+            out.send('v', body -> {
+                body.writeInt(VERSION).writeInt(extensions.size());
+                extensions.forEach(name -> MessageWriter.writeString(body, name));
+            });
+        }
+    }
+
+    private static void addOptions(String options, Map<String, String> settings) {
+        Matcher option = OPTION.matcher(options.strip());
+        while (option.regionStart() < option.regionEnd()) {
+            if (!option.lookingAt()) {
+                throw SqlState.SYNTAX_ERROR.error("The connection's options must each be -c name=value");
+            }
+            settings.put(
+                    option.group(1).toLowerCase(Locale.ROOT).replace('-', '_'),
+                    option.group(2).replaceAll("\\\\(.)", "$1"));
+            option.region(option.end(), option.regionEnd());
+        }
+    }
+
+    private static Supplier<Access> authenticate(Keys keys, MessageReader in, MessageWriter out) throws IOException {
+        out.send(
+                'R',
+                body -> MessageWriter.writeString(body.writeInt(SASL), Scram.MECHANISM)
+                        .writeByte(0));
+        Message initial = answer(in, out);
+        ByteBuffer clientFirst = initial.string().equals(Scram.MECHANISM) ? initial.value() : null;
+        if (clientFirst == null) {
+            throw SqlState.INVALID_AUTHORIZATION.error("Log in with " + Scram.MECHANISM);
+        }
+        Scram scram = new Scram(Message.decode(clientFirst), keys.salt());
+        out.send('R', body -> body.writeInt(SASL_CONTINUE).writeCharSequence(scram.serverFirst(), UTF_8));
+        Scram.Proved proved = scram.finish(Message.decode(answer(in, out).rest()), keys.verifiers());
+        out.send('R', body -> body.writeInt(SASL_FINAL).writeCharSequence(proved.serverFinal(), UTF_8));
+        byte[] storedKey = proved.verifier().storedKey();
+        return () -> keys.verifiers().stream()
+                .filter(verifier -> Arrays.equals(verifier.storedKey(), storedKey))
+                .findFirst()
+                .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("This connection's API key has been revoked"))
+                .access();
+    }
+
+    private static Message answer(MessageReader in, MessageWriter out) throws IOException {
+        out.flush();
+        Message message = in.login();
+        if (message.type() != 'p') {
+            throw SqlState.PROTOCOL_VIOLATION.error("Expected a password message");
+        }
+        return message;
+    }
+}

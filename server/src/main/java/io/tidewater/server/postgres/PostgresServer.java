@@ -1,0 +1,217 @@
+package io.tidewater.server.postgres;
+
+import io.tidewater.server.postgres.session.Session;
+import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.MessageReader;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.security.SecureRandom;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Listens for PostgreSQL's clients. Each connection has a platform thread, which reads its socket and runs its
+ * statements, so a client that reads slowly holds back its own query and no other.
+ */
+public final class PostgresServer implements AutoCloseable {
+    private static final Setting<Integer> MAX_CONNECTIONS =
+            Setting.count("postgres.max_connections", 200, "PostgreSQL connections that a node serves at once");
+    private static final Setting<Long> STATEMENT_MILLIS = Setting.millis(
+            "postgres.statement_timeout",
+            "5m",
+            "How long a PostgreSQL statement or cursor may last, until the connection sets its own statement_timeout");
+    public static final List<Setting<?>> SETTINGS = List.of(MAX_CONNECTIONS, STATEMENT_MILLIS);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresServer.class);
+    private static final int CANCEL_REQUEST = 80_877_102;
+    private static final int TLS_REQUEST = 80_877_103;
+    private static final int GSS_REQUEST = 80_877_104;
+    private static final long LOGIN_MILLIS = 20_000;
+    private static final int MAX_LOGGING_IN = 256;
+    private static final long ACCEPT_PAUSE_NANOS = 100_000_000;
+
+    /** Room for one COPY of the largest size beside the message that carries it, however small the node is. */
+    private static final long MIN_BUDGET_BYTES = 160L << 20;
+
+    private final Services services;
+    private final Keys keys;
+    private final Supplier<Optional<SSLContext>> tls;
+    private final long statementMillis;
+    private final Semaphore places;
+    private final AtomicLong freeBytes;
+    private final ServerSocket listener;
+    private final SecureRandom random = new SecureRandom();
+    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final SequencedSet<Socket> loggingIn = new LinkedHashSet<>();
+    private final Map<Long, Session> byCancelKey = new ConcurrentHashMap<>();
+
+    /** While {@code tls} gives a context, clients must use it. */
+    public PostgresServer(
+            NodeContext node,
+            InetSocketAddress address,
+            Services services,
+            Keys keys,
+            Supplier<Optional<SSLContext>> tls) {
+        this.services = services;
+        this.keys = keys;
+        this.tls = tls;
+        statementMillis = node.settings().get(STATEMENT_MILLIS);
+        places = new Semaphore(node.settings().get(MAX_CONNECTIONS));
+        freeBytes = new AtomicLong(Math.max(MIN_BUDGET_BYTES, node.memoryBytes() / 24));
+        try {
+            listener = new ServerSocket(address.getPort(), MAX_LOGGING_IN, address.getAddress());
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    new IOException("Cannot listen on %s: %s".formatted(address, e.getMessage()), e));
+        }
+        node.metrics().gauge("postgres_connections", "PostgreSQL clients that are logged in", byCancelKey::size);
+        Thread.ofPlatform().name("postgres-listener").daemon().start(this::acceptAll);
+    }
+
+    @Override
+    public void close() {
+        closeQuietly(listener);
+        sockets.forEach(PostgresServer::closeQuietly);
+        byCancelKey.values().forEach(Session::cancel);
+    }
+
+    private void acceptAll() {
+        // Planning recurses over a statement on the caller's stack.
+        ThreadFactory threads = Thread.ofPlatform()
+                .name("postgres-", 1)
+                .stackSize(8 << 20)
+                .daemon()
+                .factory();
+        while (!listener.isClosed()) {
+            try {
+                Socket socket = listener.accept();
+                beginLogin(socket);
+                threads.newThread(() -> serve(socket)).start();
+            } catch (IOException e) {
+                LOG.debug("No PostgreSQL connection could be accepted", e);
+                LockSupport.parkNanos(ACCEPT_PAUSE_NANOS);
+            }
+        }
+    }
+
+    /** The oldest makes room, so that sockets that say nothing cannot keep a login or a cancel request out. */
+    private synchronized void beginLogin(Socket socket) {
+        if (loggingIn.size() == MAX_LOGGING_IN) {
+            closeQuietly(loggingIn.removeFirst());
+        }
+        loggingIn.add(socket);
+        sockets.add(socket);
+        CompletableFuture.delayedExecutor(LOGIN_MILLIS, TimeUnit.MILLISECONDS).execute(() -> {
+            if (endLogin(socket) || listener.isClosed()) {
+                closeQuietly(socket);
+            }
+        });
+    }
+
+    private synchronized boolean endLogin(Socket socket) {
+        return loggingIn.remove(socket);
+    }
+
+    private void serve(Socket plain) {
+        try (plain;
+                Allowance memory = new Allowance(freeBytes)) {
+            plain.setTcpNoDelay(true);
+            plain.setKeepAlive(true);
+            greet(plain, memory);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.debug("A PostgreSQL connection ended", e);
+        } finally {
+            endLogin(plain);
+            sockets.remove(plain);
+        }
+    }
+
+    private void greet(Socket plain, Allowance memory) throws IOException {
+        Optional<SSLContext> context = tls.get();
+        Socket socket = plain;
+        try {
+            // Nothing is read ahead, since bytes that came before the handshake must not pass for encrypted ones.
+            Message first = new MessageReader(socket.getInputStream(), memory).startup();
+            int code = first.integer();
+            while (!(socket instanceof SSLSocket) && (code == TLS_REQUEST || code == GSS_REQUEST)) {
+                boolean agreed = code == TLS_REQUEST && context.isPresent();
+                plain.getOutputStream().write(agreed ? 'S' : 'N');
+                socket = agreed ? context.get().getSocketFactory().createSocket(plain, null, true) : plain;
+                first = new MessageReader(socket.getInputStream(), memory).startup();
+                code = first.integer();
+            }
+            if (code == CANCEL_REQUEST) {
+                long key = (long) first.integer() << 32 | Integer.toUnsignedLong(first.integer());
+                Optional.ofNullable(byCancelKey.get(key)).ifPresent(Session::cancel);
+                return;
+            }
+            if (context.isPresent() && !(socket instanceof SSLSocket)) {
+                throw SqlState.INVALID_AUTHORIZATION.error("This cluster needs TLS; connect with sslmode=verify-full");
+            }
+            MessageReader in = new MessageReader(new BufferedInputStream(socket.getInputStream()), memory);
+            MessageWriter out = new MessageWriter(socket.getOutputStream());
+            Login login = Login.perform(code, first, keys, in, out);
+            endLogin(plain);
+            converse(login, in, out, memory);
+        } catch (PostgresException e) {
+            new MessageWriter(socket.getOutputStream()).fatal(e);
+        } catch (ProtocolException e) {
+            new MessageWriter(socket.getOutputStream())
+                    .fatal(SqlState.PROTOCOL_VIOLATION.error(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void converse(Login login, MessageReader in, MessageWriter out, Allowance memory) throws IOException {
+        if (!places.tryAcquire()) {
+            throw SqlState.TOO_MANY_CONNECTIONS.error(
+                    "This node has all the connections that %s allows".formatted(MAX_CONNECTIONS.key()));
+        }
+        // Its first half is shown as a process ID, which is positive.
+        long cancelKey = random.nextLong() >>> 1;
+        try (Session session = new Session(services, login.access(), login.settings(), statementMillis)) {
+            byCancelKey.put(cancelKey, session);
+            out.send('K', body -> body.writeLong(cancelKey));
+            new Conversation(session, in, out, memory).run();
+        } finally {
+            byCancelKey.remove(cancelKey);
+            places.release();
+        }
+    }
+
+    private static void closeQuietly(Closeable socket) {
+        try {
+            socket.close();
+        } catch (IOException e) {
+            LOG.debug("A socket did not close cleanly", e);
+        }
+    }
+}

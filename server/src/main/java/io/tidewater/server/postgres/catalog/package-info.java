@@ -1,0 +1,2 @@
+/** PostgreSQL's catalog, as SQL over Tidewater's system tables. */
+package io.tidewater.server.postgres.catalog;

@@ -1,0 +1,252 @@
+package io.tidewater.server.postgres.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.format.RowAssembler;
+import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.TextFormat;
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Collects the rows of one COPY into one batch, from bytes that may be cut anywhere. As in PostgreSQL, a quote may
+ * begin anywhere in a CSV field, and a line that holds only {@code \.} ends the rows.
+ */
+public final class CopyDecoder {
+    private static final byte[] END_MARK = {'\\', '.'};
+
+    private final CopyFormat format;
+    private final byte[] nullBytes;
+    private final RowAssembler rows;
+    private final List<ColumnBuilder> columns;
+
+    /** The current field as it was sent. */
+    private byte[] field = new byte[256];
+
+    private char[] characters = new char[256];
+    private int length;
+    private int fieldIndex;
+    /** Whether the field has a quote or a backslash to remove. */
+    private boolean marked;
+    /** In CSV, inside quotes; in text, just after a backslash. */
+    private boolean literal;
+
+    private boolean afterReturn;
+    private boolean inHeader;
+    private boolean ended;
+
+    /** No names means all the columns. */
+    public CopyDecoder(Schema schema, List<String> names, CopyFormat format) {
+        this.format = format;
+        nullBytes = format.nullText().getBytes(UTF_8);
+        rows = new RowAssembler(schema);
+        columns = rows.columns(
+                names.isEmpty() ? schema.columns().stream().map(Column::name).toList() : names);
+        inHeader = format.header() != CopyFormat.Header.NONE;
+    }
+
+    public int columnCount() {
+        return columns.size();
+    }
+
+    public long sizeBytes() {
+        return rows.sizeBytes() + 3L * field.length;
+    }
+
+    public void add(ByteBuffer data) {
+        try {
+            while (data.hasRemaining()) {
+                add(data.get());
+            }
+            rows.requireRoom(0);
+        } catch (TidewaterException e) {
+            throw e.code() == ErrorCode.TOO_LARGE ? tooLarge() : e;
+        }
+    }
+
+    /** The batch, unless there were no rows. */
+    public Optional<ColumnBatch> finish() {
+        if (literal) {
+            throw malformed(format.csv() ? "a quote is never closed" : "the data ends in a backslash");
+        }
+        if (length > 0 || fieldIndex > 0) {
+            add(ByteBuffer.wrap(new byte[] {'\n'}));
+        }
+        return rows.rowCount() == 0 ? Optional.empty() : Optional.of(rows.finish());
+    }
+
+    private void add(byte next) {
+        boolean secondHalfOfBreak = afterReturn && next == '\n';
+        afterReturn = false;
+        if (secondHalfOfBreak) {
+            return;
+        }
+        if (ended) {
+            throw malformed("more follows the line \\. that ends the rows");
+        }
+        if (!literal && next == format.delimiter()) {
+            endField();
+        } else if (!literal && (next == '\n' || next == '\r')) {
+            afterReturn = next == '\r';
+            endLine();
+        } else {
+            boolean mark = next == (format.csv() ? format.quote() : '\\');
+            marked |= mark;
+            literal = format.csv() ? literal ^ mark : mark && !literal;
+            if (length == field.length) {
+                grow();
+            }
+            field[length++] = next;
+        }
+    }
+
+    private void grow() {
+        if (length >= ColumnBatch.MAX_WRITE_BYTES) {
+            throw tooLarge();
+        }
+        field = Arrays.copyOf(field, 2 * length);
+        characters = new char[field.length];
+    }
+
+    private void endLine() {
+        if (fieldIndex == 0 && fieldIs(END_MARK)) {
+            ended = true;
+            length = 0;
+            return;
+        }
+        endField();
+        if (fieldIndex < columns.size() && !skipsLine()) {
+            throw malformed("it has %d fields for %d columns".formatted(fieldIndex, columns.size()));
+        }
+        if (!inHeader) {
+            rows.endRow();
+        }
+        inHeader = false;
+        fieldIndex = 0;
+    }
+
+    private boolean skipsLine() {
+        return inHeader && format.header() == CopyFormat.Header.PRESENT;
+    }
+
+    private void endField() {
+        if (!skipsLine()) {
+            if (fieldIndex == columns.size()) {
+                throw malformed("it has more fields than the %d columns".formatted(columns.size()));
+            }
+            addValue(columns.get(fieldIndex));
+        }
+        fieldIndex++;
+        length = 0;
+        marked = false;
+    }
+
+    private void addValue(ColumnBuilder column) {
+        if (inHeader) {
+            if (!new String(characters, 0, decode())
+                    .equalsIgnoreCase(column.column().name())) {
+                throw malformed(
+                        "the header does not name the column " + column.column().name());
+            }
+            return;
+        }
+        if (fieldIs(nullBytes)) {
+            column.addNull();
+            return;
+        }
+        int count = decode();
+        ColumnType.Kind kind = column.column().type().kind();
+        if (kind != ColumnType.Kind.BLOB && kind != ColumnType.Kind.BOOLEAN) {
+            rows.addText(column, characters, 0, count);
+            return;
+        }
+        try {
+            String text = new String(characters, 0, count);
+            column.add(
+                    kind == ColumnType.Kind.BLOB ? TextFormat.parseBytes(text) : Parameters.parseBoolean(text.strip()));
+        } catch (IllegalArgumentException e) {
+            throw rows.invalidValue(column, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private boolean fieldIs(byte[] text) {
+        return Arrays.equals(field, 0, length, text, 0, text.length);
+    }
+
+    /** Puts the field's value into {@link #characters}, and returns its length. */
+    private int decode() {
+        if (marked) {
+            length = format.csv() ? unquote() : unescape();
+        }
+        for (int index = 0; index < length; index++) {
+            if (field[index] < 0) {
+                String text = Message.decode(ByteBuffer.wrap(field, 0, length));
+                text.getChars(0, text.length(), characters, 0);
+                return text.length();
+            }
+            characters[index] = (char) field[index];
+        }
+        return length;
+    }
+
+    private int unquote() {
+        int kept = 0;
+        boolean quoted = false;
+        int index = 0;
+        while (index < length) {
+            byte next = field[index++];
+            if (next != format.quote()) {
+                field[kept++] = next;
+            } else if (quoted && index < length && field[index] == next) {
+                field[kept++] = field[index++];
+            } else {
+                quoted = !quoted;
+            }
+        }
+        return kept;
+    }
+
+    private int unescape() {
+        int kept = 0;
+        int index = 0;
+        while (index < length) {
+            if (field[index++] != '\\') {
+                field[kept++] = field[index - 1];
+                continue;
+            }
+            int radix = field[index] == 'x' ? 16 : 8;
+            int first = radix == 16 ? index + 1 : index;
+            int end = first;
+            int value = 0;
+            while (end < Math.min(length, index + 3) && Character.digit(field[end], radix) >= 0) {
+                value = value * radix + Character.digit(field[end++], radix);
+            }
+            field[kept++] = (byte) (end > first ? value : Lexer.unescape((char) (field[index] & 0xFF)));
+            index = end > first ? end : index + 1;
+        }
+        return kept;
+    }
+
+    private RuntimeException malformed(String cause) {
+        return SqlState.BAD_COPY_FORMAT.error(
+                String.valueOf(rows.invalidRow(cause).getMessage()));
+    }
+
+    private RuntimeException tooLarge() {
+        return SqlState.LIMIT_EXCEEDED.error(
+                "A COPY is one atomic write of at most %d MiB, which these rows pass at row %,d; send them in parts, or use 'tidewater load'"
+                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20, rows.rowCount() + 1));
+    }
+}

@@ -1,0 +1,263 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.server.postgres.statement.Lexeme;
+import io.tidewater.server.postgres.statement.Lexer;
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.wire.Errors;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a session's reads and writes to the node's services, at the right cut and level. */
+final class Backend {
+    private static final int MAX_PENDING_WRITES = 8_192;
+
+    /** Work that has the statement's deadline is given a moment longer, since its own error says more. */
+    private static final long GRACE_MILLIS = 1_000;
+
+    private final Services services;
+    private final Session session;
+    private final Dialect dialect;
+    private final OwnWrites ownWrites = new OwnWrites();
+
+    private Token lastWrite = Token.of(List.of());
+    private Token lastCut = Token.of(List.of());
+
+    Backend(Services services, Session session) {
+        this.services = services;
+        this.session = session;
+        dialect = new Dialect(session, services.cluster());
+    }
+
+    Token lastWrite() {
+        return lastWrite;
+    }
+
+    Token lastCut() {
+        return lastCut;
+    }
+
+    SqlService.Description describe(Statement.Sql sql, List<Integer> declaredOids, boolean isRead) {
+        Access access = session.access();
+        String text = isRead ? dialect.query(sql.text(), declaredOids) : dialect.change(sql.text());
+        return explaining(sql, () -> services.sql().describe(text, access));
+    }
+
+    Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+        CompletableFuture<Void> cancel = session.startWork();
+        Deadline deadline = deadline();
+        String text = dialect.query(sql.text(), declaredOids);
+        Block block = session.block();
+        List<Token> at = session.variables().at();
+        boolean atBlocksCut = block != null && at.isEmpty();
+        if (block != null && atBlocksCut) {
+            at = List.of(cutFor(block, tablesNamedIn(text), deadline));
+        } else if (at.isEmpty()) {
+            awaitOwnWrites(text, deadline);
+        }
+        QueryResult result;
+        try {
+            result = execute(text, parameters, at, deadline, cancel);
+        } catch (TidewaterException e) {
+            throw atBlocksCut
+                            && e.code() == ErrorCode.INVALID_TOKEN
+                            && session.variables().after().isEmpty()
+                    ? Block.outsideCut(e)
+                    : explain(e, sql);
+        }
+        return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
+    }
+
+    /** Returns the command tag. */
+    String change(Statement.Change change, List<@Nullable Object> parameters) {
+        boolean writes = !change.keyword().equals("cancel");
+        if (writes) {
+            session.requireWritable(change.keyword().toUpperCase(Locale.ROOT));
+        }
+        CompletableFuture<Void> cancel = session.startWork();
+        Deadline deadline = deadline();
+        String text = dialect.change(change.sql().text());
+        List<Token> at = session.variables().at();
+        if (change.keyword().equals("insert") && at.isEmpty()) {
+            awaitOwnWrites(text, deadline);
+        }
+        try (QueryResult result = execute(text, parameters, at, deadline, cancel)) {
+            WriteAck ack = result.head().write();
+            if (ack != null) {
+                noteWrite(ack.token(), ack.level());
+            } else if (writes && !result.command().equals("INSERT")) {
+                session.noteChange();
+            }
+            return result.command().equals("INSERT") ? "INSERT 0 " + (ack == null ? 0 : ack.rows()) : result.command();
+        } catch (TidewaterException e) {
+            throw explain(noteFailure(e), change.sql());
+        }
+    }
+
+    TableDefinition tableToWrite(String name) {
+        session.requireWritable("COPY FROM");
+        session.startWork();
+        Deadline deadline = deadline();
+        TableDefinition table =
+                deadline.await(services.tables().byName(name, deadline)).definition();
+        session.access().require(Access.Right.WRITE, table.name());
+        awaitOwnWrites(_ -> ownWrites.size() > MAX_PENDING_WRITES, deadline);
+        return table;
+    }
+
+    /** It cannot be cancelled, since only the answer says whether the rows are there. */
+    void write(TableDefinition table, ColumnBatch batch) {
+        session.access().require(Access.Right.WRITE, table.name());
+        Deadline deadline = deadline();
+        try {
+            WriteAck ack = withGrace(deadline)
+                    .await(services.writes()
+                            .write(table.id(), batch, session.variables().level(), deadline));
+            noteWrite(ack.token(), ack.level());
+        } catch (TidewaterException e) {
+            Outcome assumed = e.code() == ErrorCode.NOT_FOUND ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN;
+            throw noteFailure(
+                    e.problem().outcome() == null
+                            ? e.problem().withOutcome(assumed).toException()
+                            : e);
+        }
+    }
+
+    private QueryResult execute(
+            String sql,
+            List<@Nullable Object> parameters,
+            List<Token> at,
+            Deadline deadline,
+            CompletableFuture<Void> cancel) {
+        Variables variables = session.variables();
+        QueryRequest request = new QueryRequest(
+                sql, parameters, variables.after(), at, false, variables.level(), deadline.remainingMillis());
+        QueryResult result = services.sql().execute(request, session.access(), cancel);
+        QueryPage.Head head = result.head();
+        lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
+        return result;
+    }
+
+    private Token cutFor(Block block, List<TableDefinition> named, Deadline deadline) {
+        if (!block.hasCut() && !named.isEmpty()) {
+            awaitOwnWrites(_ -> true, deadline);
+            block.chooseCut(
+                    services.stages(),
+                    readableTables(),
+                    named,
+                    session.variables().after(),
+                    deadline,
+                    waiter(deadline));
+        }
+        return block.cutOf(named);
+    }
+
+    private void awaitOwnWrites(String sql, Deadline deadline) {
+        if (ownWrites.size() > 0) {
+            boolean all = ownWrites.size() > MAX_PENDING_WRITES;
+            Set<Long> read =
+                    tablesNamedIn(sql).stream().map(TableDefinition::id).collect(Collectors.toSet());
+            awaitOwnWrites(tableId -> all || read.contains(tableId), deadline);
+        }
+    }
+
+    private void awaitOwnWrites(LongPredicate tables, Deadline deadline) {
+        ownWrites.settle(
+                tables,
+                token -> services.stages().await(List.of(token), Level.REPLICATED.label(), Access.ALL, deadline),
+                waiter(deadline));
+    }
+
+    private Consumer<CompletableFuture<?>> waiter(Deadline deadline) {
+        CompletableFuture<Void> cancel = session.currentWork();
+        return work -> {
+            withGrace(deadline).await(CompletableFuture.anyOf(work, cancel));
+            if (cancel.isDone()) {
+                throw Session.cancelled();
+            }
+        };
+    }
+
+    /** At least the tables that the statement reads: those whose name, or a view's, stands after its first FROM. */
+    private List<TableDefinition> tablesNamedIn(String sql) {
+        Set<String> names = Lexer.all(sql).stream()
+                .dropWhile(lexeme ->
+                        !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
+                .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
+                .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        return readableTables().stream()
+                .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
+                        || table.views().stream()
+                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
+                .toList();
+    }
+
+    private List<TableDefinition> readableTables() {
+        Access access = session.access();
+        return services.cluster().state().tables().values().stream()
+                .map(TablePlacement::definition)
+                .filter(table -> access.allows(Access.Right.READ, table.name()))
+                .toList();
+    }
+
+    private void noteWrite(Token token, Level level) {
+        lastWrite = token;
+        ownWrites.add(token, level);
+        session.noteChange();
+    }
+
+    private TidewaterException noteFailure(TidewaterException failure) {
+        Problem problem = failure.problem();
+        if (problem.outcome() == Outcome.WRITTEN && problem.token() != null && problem.level() != null) {
+            lastWrite = problem.token();
+            ownWrites.add(problem.token(), problem.level());
+        }
+        return failure;
+    }
+
+    private <T extends @Nullable Object> T explaining(Statement.Sql sql, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (TidewaterException e) {
+            throw explain(e, sql);
+        }
+    }
+
+    private static RuntimeException explain(TidewaterException failure, Statement.Sql sql) {
+        return failure.code() == ErrorCode.INVALID_SQL
+                ? Errors.of(failure.problem(), sql.source(), sql.start())
+                : failure;
+    }
+
+    private Deadline deadline() {
+        return Deadline.afterMillis(session.variables().timeoutMillis());
+    }
+
+    private static Deadline withGrace(Deadline deadline) {
+        return Deadline.afterMillis(deadline.remainingMillis() + GRACE_MILLIS);
+    }
+}

@@ -1,0 +1,98 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.Outcome;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.server.postgres.copy.CopyDecoder;
+import io.tidewater.server.postgres.copy.CopyEncoder;
+import io.tidewater.server.postgres.copy.CopyFormat;
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.wire.Allowance;
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.MessageReader;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The exchanges of COPY, in both directions. Each returns the number of rows. */
+final class Copies {
+    private final Session session;
+    private final MessageReader in;
+    private final MessageWriter out;
+    private final Allowance memory;
+
+    Copies(Session session, MessageReader in, MessageWriter out, Allowance memory) {
+        this.session = session;
+        this.in = in;
+        this.out = out;
+        this.memory = memory;
+    }
+
+    /** Writes nothing until the client has ended the data, and then all of it as one batch. */
+    long receive(Statement.CopyIn copy) throws IOException {
+        CopyFormat format = CopyFormat.of(copy.options());
+        TableDefinition table = session.backend().tableToWrite(copy.table());
+        CopyDecoder rows = new CopyDecoder(table.schema(), copy.columns(), format);
+        begin('G', rows.columnCount());
+        out.flush();
+        try (Allowance held = memory.another()) {
+            Optional<ColumnBatch> batch = collect(rows, held);
+            batch.ifPresent(whole -> session.backend().write(table, whole));
+            return batch.map(ColumnBatch::rowCount).orElse(0);
+        }
+    }
+
+    long send(Statement.CopyOut copy, Portal portal) {
+        CopyEncoder encoder = new CopyEncoder(CopyFormat.of(copy.options()));
+        Rows rows = session.backend().read(copy.query(), portal.prepared.declaredOids, portal.parameters);
+        try {
+            begin('H', rows.columns().size());
+            if (encoder.hasHeader()) {
+                out.send('d', body -> encoder.writeHeader(rows.columns(), body));
+            }
+            long count = 0;
+            for (; rows.advance(); count++) {
+                out.send('d', body -> encoder.write(rows.vectors(), rows.row(), body));
+            }
+            out.send('c');
+            return count;
+        } finally {
+            rows.close();
+        }
+    }
+
+    private Optional<ColumnBatch> collect(CopyDecoder rows, Allowance held) throws IOException {
+        try {
+            while (true) {
+                Message message = in.nextOfCopy();
+                if (session.currentWork().isDone()) {
+                    throw Session.cancelled();
+                }
+                switch (message.type()) {
+                    case 'd' -> rows.add(message.rest());
+                    case 'c' -> {
+                        return rows.finish();
+                    }
+                    case 'f' -> throw SqlState.CANCELLED.error("COPY from stdin failed: " + message.string());
+                    case 'H', 'S' -> {
+                        // Clients send these before they know that their statement was a COPY.
+                    }
+                    default -> throw SqlState.PROTOCOL_VIOLATION.error("Expected the data of a COPY");
+                }
+                // Columns grow by doubling, and are copied once more into the batch.
+                held.resize(3 * rows.sizeBytes());
+            }
+        } catch (TidewaterException e) {
+            throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+        } catch (PostgresException e) {
+            throw e.withDetail("This statement wrote nothing.");
+        }
+    }
+
+    private void begin(char type, int columnCount) {
+        out.send(type, body -> body.writeByte(0).writeShort(columnCount).writeZero(2 * columnCount));
+    }
+}

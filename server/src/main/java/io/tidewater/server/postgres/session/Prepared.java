@@ -1,0 +1,29 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.types.Parameters;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement, with the types that the client has given for it or been told. */
+public final class Prepared {
+    final Statement statement;
+    final List<Integer> declaredOids;
+
+    @Nullable
+    List<Integer> parameterOids;
+
+    /** A client that has been told the columns once may read every later result by them. */
+    @Nullable
+    List<ResultColumn> promised;
+
+    public Prepared(Statement statement, List<Integer> declaredOids) {
+        this.statement = statement;
+        this.declaredOids = declaredOids;
+    }
+
+    public int declaredOid(int index) {
+        return index < declaredOids.size() ? declaredOids.get(index) : Parameters.UNSPECIFIED;
+    }
+}

@@ -1,0 +1,128 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.server.format.TextValues;
+import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.wire.PostgresException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A result that is read row by row, and can be left and taken up again. */
+final class Rows {
+    private final List<ResultColumn> columns;
+    private final Supplier<@Nullable ColumnBatch> batches;
+    private final CompletableFuture<Void> cancel;
+
+    private List<ResultColumn> shown;
+    private ColumnVector[] vectors = {};
+    private int rowCount;
+    private int row;
+    private boolean ended;
+
+    /** Completing {@code cancel} must stop the source of the batches. */
+    Rows(List<ResultColumn> columns, Supplier<@Nullable ColumnBatch> batches, CompletableFuture<Void> cancel) {
+        this.columns = columns;
+        this.shown = columns;
+        this.batches = batches;
+        this.cancel = cancel;
+    }
+
+    /** Rows that are all text and already known. */
+    static Rows of(List<ResultColumn> columns, List<List<String>> values) {
+        BatchBuilder builder = builderOf(columns);
+        values.forEach(row -> builder.addRow(row.toArray()));
+        return new Rows(columns, new ArrayDeque<>(List.of(builder.build()))::poll, new CompletableFuture<>());
+    }
+
+    static List<ResultColumn> textColumns(String... names) {
+        return List.of(names).stream()
+                .map(name -> ResultColumn.of(name, ColumnType.TEXT))
+                .toList();
+    }
+
+    List<ResultColumn> columns() {
+        return shown;
+    }
+
+    CompletableFuture<Void> cancel() {
+        return cancel;
+    }
+
+    /**
+     * Gives values the types that the client was promised. They can differ, since a parameter's value may decide a
+     * column's type, and since a table can change. A value that does not fit exactly fails.
+     */
+    void showAs(List<ResultColumn> promised) {
+        if (!promised.stream()
+                .map(ResultColumn::name)
+                .toList()
+                .equals(columns.stream().map(ResultColumn::name).toList())) {
+            throw PostgresException.resultTypeChanged();
+        }
+        shown = promised;
+    }
+
+    /** Moves to the next row, if there is one. */
+    boolean advance() {
+        row++;
+        while (row >= rowCount && !ended) {
+            ColumnBatch batch = batches.get();
+            ended = batch == null;
+            if (batch != null) {
+                vectors = IntStream.range(0, columns.size())
+                        .mapToObj(index -> convert(batch.column(index), index))
+                        .toArray(ColumnVector[]::new);
+                rowCount = batch.rowCount();
+                row = 0;
+            }
+        }
+        return !ended;
+    }
+
+    ColumnVector[] vectors() {
+        return vectors;
+    }
+
+    int row() {
+        return row;
+    }
+
+    void close() {
+        cancel.complete(null);
+    }
+
+    private ColumnVector convert(ColumnVector actual, int index) {
+        if (PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
+            return actual;
+        }
+        BatchBuilder converted = builderOf(List.of(shown.get(index)));
+        try {
+            for (int each = 0; each < actual.rowCount(); each++) {
+                if (actual.isNull(each)) {
+                    converted.column(0).addNull();
+                } else {
+                    char[] text = TextValues.format(actual, each).toCharArray();
+                    TextValues.parseInto(converted.column(0), text, 0, text.length);
+                }
+            }
+        } catch (IllegalArgumentException _) {
+            throw PostgresException.resultTypeChanged();
+        }
+        return converted.build().column(0);
+    }
+
+    private static BatchBuilder builderOf(List<ResultColumn> columns) {
+        return new BatchBuilder(columns.stream()
+                .map(column -> new Column(0, column.name(), column.carrier(), true))
+                .toList());
+    }
+}

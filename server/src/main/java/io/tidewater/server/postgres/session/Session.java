@@ -1,0 +1,234 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.wire.Errors;
+import io.tidewater.server.postgres.wire.PostgresException;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.sql.Access;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's state. Its own thread makes every call but {@link #cancel}. */
+public final class Session implements AutoCloseable {
+    private static final int MAX_STATEMENTS = 4_096;
+    private static final int MAX_PORTALS = 64;
+
+    private final Named<Prepared> statements = new Named<>(
+            "prepared statement", MAX_STATEMENTS, SqlState.UNKNOWN_STATEMENT, SqlState.DUPLICATE_STATEMENT, _ -> {});
+    private final Named<Portal> portals =
+            new Named<>("cursor", MAX_PORTALS, SqlState.UNKNOWN_CURSOR, SqlState.DUPLICATE_CURSOR, Portal::close);
+    private final Map<String, String> reported = new HashMap<>();
+    private final Supplier<Access> access;
+    private final Backend backend;
+
+    private Variables variables;
+    private @Nullable Block block;
+
+    /** Writes since the last Sync or COMMIT. PostgreSQL would undo these after an error, and Tidewater cannot. */
+    private int changesInRequest;
+
+    /** Completing it stops what the connection is doing now. */
+    private volatile CompletableFuture<Void> work = new CompletableFuture<>();
+
+    /** {@code access} is asked for every statement. */
+    public Session(Services services, Supplier<Access> access, Map<String, String> settings, long timeoutMillis) {
+        this.access = access;
+        try {
+            variables = Variables.atStartup(settings, timeoutMillis);
+        } catch (TidewaterException e) {
+            throw Errors.of(e.problem());
+        }
+        backend = new Backend(services, this);
+    }
+
+    public Named<Prepared> statements() {
+        return statements;
+    }
+
+    public Named<Portal> portals() {
+        return portals;
+    }
+
+    public void cancel() {
+        work.complete(null);
+    }
+
+    /** Ends a simple query or a run of extended ones, and returns the status for ReadyForQuery. */
+    public char endRequest() {
+        changesInRequest = 0;
+        work = new CompletableFuture<>();
+        if (block != null) {
+            return block.failed ? 'E' : 'T';
+        }
+        portals.removeIf(portal -> !portal.held);
+        return 'I';
+    }
+
+    /** Passes on the settings that drivers follow, if they have changed since the last call. */
+    public void reportSettings(BiConsumer<String, String> report) {
+        for (String name : Variables.REPORTED) {
+            String value = variables.get(name.toLowerCase(Locale.ROOT));
+            if (!value.equals(reported.put(name, value))) {
+                report.accept(name, value);
+            }
+        }
+    }
+
+    /** Fails the block, if there is one, and says what to tell the client. */
+    public PostgresException fail(RuntimeException failure) {
+        if (block != null) {
+            block.failed = true;
+        }
+        PostgresException error = failure instanceof PostgresException known
+                ? known
+                : Errors.of(TidewaterException.from(failure).problem());
+        return changesInRequest == 0 ? error : error.withDetail(earlierChanges());
+    }
+
+    @Override
+    public void close() {
+        portals.removeIf(_ -> true);
+        statements.removeIf(_ -> true);
+    }
+
+    static PostgresException cancelled() {
+        return SqlState.CANCELLED.error("canceling statement due to user request");
+    }
+
+    Backend backend() {
+        return backend;
+    }
+
+    Access access() {
+        return access.get();
+    }
+
+    Variables variables() {
+        return variables;
+    }
+
+    @Nullable
+    Block block() {
+        return block;
+    }
+
+    CompletableFuture<Void> startWork() {
+        work = new CompletableFuture<>();
+        return work;
+    }
+
+    CompletableFuture<Void> currentWork() {
+        return work;
+    }
+
+    void resumeWork(CompletableFuture<Void> cancel) {
+        work = cancel;
+    }
+
+    /** The variables, and what the connection has done. */
+    SortedMap<String, String> settings() {
+        SortedMap<String, String> all = variables.all();
+        all.put(Variables.TOKEN, textOf(backend.lastWrite()));
+        all.put(Variables.CUT, textOf(backend.lastCut()));
+        all.put("transaction_read_only", block != null || variables.isReadOnly() ? "on" : "off");
+        return all;
+    }
+
+    String setting(String name) {
+        return settings().getOrDefault(name, variables.get(name));
+    }
+
+    /** Null resets. A local value lasts until the block ends, and so has no effect outside one. */
+    void assign(String name, @Nullable String value, boolean local) {
+        UnaryOperator<Variables> change = old -> name.equals(Statement.ALL) ? old.reset() : old.with(name, value);
+        Variables changed = change.apply(variables);
+        if (block != null && !local) {
+            block.lasting = change.apply(block.lasting);
+        }
+        variables = block == null && local ? variables : changed;
+    }
+
+    void noteChange() {
+        changesInRequest++;
+    }
+
+    void requireWritable(String command) {
+        if (block != null) {
+            throw SqlState.READ_ONLY_TRANSACTION
+                    .error(
+                            "%s cannot run inside a transaction block, since no write can be rolled back; turn autocommit on"
+                                    .formatted(command))
+                    .withDetail("Each INSERT or COPY is atomic by itself. This statement changed nothing.");
+        }
+        if (variables.isReadOnly()) {
+            throw SqlState.READ_ONLY_TRANSACTION.error(
+                    command + " cannot run while default_transaction_read_only is on");
+        }
+    }
+
+    /** Checks that the key still holds, and that a failed block is only being ended. */
+    void admit(Statement statement) {
+        access();
+        boolean allowed = statement instanceof Statement.End
+                || statement instanceof Statement.RollbackTo
+                || statement instanceof Statement.Empty;
+        if (block != null && block.failed && !allowed) {
+            throw SqlState.FAILED_TRANSACTION.error(
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    void begin() {
+        block = block == null ? new Block(variables) : block;
+    }
+
+    /** Returns whether it was committed, which a failed block never is. */
+    boolean end(boolean commit) {
+        boolean committed = commit && (block == null || !block.failed);
+        if (block != null) {
+            variables = committed ? block.lasting : block.before;
+            portals.removeIf(portal -> !portal.held || !(committed || portal.committed));
+            portals.names().forEach(name -> portals.get(name).committed = true);
+            block = null;
+        }
+        if (!committed && changesInRequest > 0) {
+            throw SqlState.INVALID_TRANSACTION_END.error("Writes cannot be rolled back");
+        }
+        changesInRequest = 0;
+        return committed;
+    }
+
+    Block requireBlock(String command) {
+        if (block == null) {
+            throw SqlState.NO_ACTIVE_TRANSACTION.error(command + " can only be used in transaction blocks");
+        }
+        return block;
+    }
+
+    void rollBackTo(String name) {
+        Block open = requireBlock("ROLLBACK TO SAVEPOINT");
+        Block.Savepoint savepoint = open.release(name);
+        variables = savepoint.current();
+        open.lasting = savepoint.lasting();
+        open.failed = false;
+        open.save(name, variables);
+    }
+
+    private String earlierChanges() {
+        return "%d earlier statement(s) of this request took effect and are not undone.".formatted(changesInRequest);
+    }
+
+    private static String textOf(Token token) {
+        return token.marks().isEmpty() && token.cuts().isEmpty() ? "" : token.toString();
+    }
+}

@@ -1,0 +1,225 @@
+package io.tidewater.server.postgres.session;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import io.tidewater.server.postgres.wire.SqlState;
+import io.tidewater.spi.node.Setting;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's settings, by their names in lower case. It is immutable, so a transaction block restores them by
+ * keeping an old copy. A value that would change the meaning of SQL, and that Tidewater cannot obey, is refused.
+ */
+final class Variables {
+    static final String TOKEN = "tidewater.token";
+    static final String CUT = "tidewater.cut";
+
+    /** The names under which drivers expect to be told of each change. */
+    static final List<String> REPORTED = List.of(
+            "server_version",
+            "server_encoding",
+            "client_encoding",
+            "application_name",
+            "DateStyle",
+            "IntervalStyle",
+            "TimeZone",
+            "integer_datetimes",
+            "standard_conforming_strings",
+            "is_superuser",
+            "session_authorization",
+            "in_hot_standby",
+            "default_transaction_read_only");
+
+    private static final String AFTER = "tidewater.after";
+    private static final String AT = "tidewater.at";
+    private static final String LEVEL = "tidewater.level";
+    private static final String TIMEOUT = "statement_timeout";
+    private static final String READ_ONLY = "default_transaction_read_only";
+    private static final int MAX_FREE_CHARS = 1_024;
+
+    /** {@code check} gives the value to keep, or fails. */
+    private record Variable(String initial, UnaryOperator<String> check) {}
+
+    private static final Map<String, Variable> KNOWN = Map.ofEntries(
+            Map.entry(AFTER, new Variable("", Variables::checkTokens)),
+            Map.entry(AT, new Variable("", Variables::checkTokens)),
+            Map.entry(
+                    LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
+            Map.entry(TIMEOUT, new Variable("0", Variables::checkDuration)),
+            Map.entry(READ_ONLY, new Variable("off", Variables::checkSwitch)),
+            Map.entry("client_encoding", new Variable("UTF8", Variables::checkEncoding)),
+            only("timezone", "UTC", "(etc/)?(utc|gmt|uct|zulu)|z|(gmt|utc)?[-+]?0+(:00)?"),
+            only("datestyle", "ISO, MDY", "iso(, ?(mdy|dmy|ymd))?"),
+            only("intervalstyle", "postgres", "postgres"),
+            only("standard_conforming_strings", "on", "on|true"),
+            only("bytea_output", "hex", "hex"),
+            only("search_path", "\"$user\", public", "(.*[ ,])?\"?public\"?([ ,].*)?"),
+            only(
+                    "default_transaction_isolation",
+                    "repeatable read",
+                    "serializable|repeatable read|read (un)?committed"),
+            only("transaction_isolation", "repeatable read", "serializable|repeatable read|read (un)?committed"),
+            only("session_authorization", "tidewater", "tidewater"),
+            free("application_name", ""),
+            free("extra_float_digits", "1"),
+            free("client_min_messages", "notice"),
+            free("lock_timeout", "0"),
+            free("idle_in_transaction_session_timeout", "0"),
+            free("synchronous_commit", "on"),
+            free("jit", "off"),
+            free("geqo", "off"),
+            fixed(TOKEN, ""),
+            fixed(CUT, ""),
+            fixed("server_version", "14.0"),
+            fixed("server_version_num", "140000"),
+            fixed("server_encoding", "UTF8"),
+            fixed("integer_datetimes", "on"),
+            fixed("is_superuser", "off"),
+            fixed("in_hot_standby", "off"),
+            fixed("transaction_read_only", "off"),
+            fixed("max_identifier_length", "63"),
+            fixed("max_index_keys", "32"));
+
+    private final Map<String, String> initial;
+    private final Map<String, String> changed;
+
+    private Variables(Map<String, String> initial, Map<String, String> changed) {
+        this.initial = initial;
+        this.changed = changed;
+    }
+
+    /** JDBC sends its own time zone unasked, so that one is not refused; the client is told that it has UTC. */
+    static Variables atStartup(Map<String, String> given, long timeoutMillis) {
+        Map<String, String> initial = new HashMap<>(Map.of(TIMEOUT, timeoutMillis + "ms"));
+        given.forEach((name, value) -> {
+            if (!name.equals("timezone")) {
+                initial.put(name, variable(name).check().apply(value));
+            }
+        });
+        return new Variables(initial, Map.of());
+    }
+
+    String get(String name) {
+        return changed.getOrDefault(
+                name, initial.getOrDefault(name, variable(name).initial()));
+    }
+
+    /** Null goes back to the value at the start. */
+    Variables with(String name, @Nullable String value) {
+        Map<String, String> values = new HashMap<>(changed);
+        Variable variable = variable(name);
+        values.compute(name, (_, _) -> value == null ? null : variable.check().apply(value));
+        return new Variables(initial, values);
+    }
+
+    Variables reset() {
+        return new Variables(initial, Map.of());
+    }
+
+    SortedMap<String, String> all() {
+        SortedMap<String, String> all = new TreeMap<>();
+        KNOWN.keySet().forEach(name -> all.put(name, get(name)));
+        return all;
+    }
+
+    List<Token> after() {
+        return tokens(get(AFTER));
+    }
+
+    List<Token> at() {
+        return tokens(get(AT));
+    }
+
+    Level level() {
+        return Level.parse(get(LEVEL));
+    }
+
+    boolean isReadOnly() {
+        return get(READ_ONLY).equals("on");
+    }
+
+    int timeoutMillis() {
+        long millis = millis(get(TIMEOUT));
+        return (int) (millis == 0 ? Integer.MAX_VALUE : Math.min(millis, Integer.MAX_VALUE));
+    }
+
+    private static Variable variable(String name) {
+        Variable variable = KNOWN.get(name);
+        if (variable == null) {
+            throw SqlState.UNDEFINED_OBJECT.error("There is no setting named \"%s\"; see SHOW ALL".formatted(name));
+        }
+        return variable;
+    }
+
+    private static List<Token> tokens(String text) {
+        return text.isEmpty()
+                ? List.of()
+                : Arrays.stream(text.split("[,\\s]+", -1))
+                        .filter(part -> !part.isEmpty())
+                        .map(Token::parse)
+                        .toList();
+    }
+
+    private static String checkTokens(String text) {
+        return String.join(",", tokens(text).stream().map(Token::toString).toList());
+    }
+
+    private static long millis(String text) {
+        String spelled = text.matches("\\d+") ? text + "ms" : text.replace("min", "m");
+        return Setting.millis(TIMEOUT, "", "").parser().apply(spelled);
+    }
+
+    private static String checkDuration(String text) {
+        try {
+            return millis(text) == 0 ? "0" : text;
+        } catch (IllegalArgumentException | ArithmeticException _) {
+            throw SqlState.INVALID_VALUE.error(TIMEOUT + " must be milliseconds, or a time such as '30s' or '5min'");
+        }
+    }
+
+    private static String checkSwitch(String text) {
+        return Stream.of("on|true|yes|1", "off|false|no|0")
+                .filter(text.toLowerCase(Locale.ROOT)::matches)
+                .map(spellings -> spellings.substring(0, spellings.indexOf('|')))
+                .findFirst()
+                .orElseThrow(() -> SqlState.INVALID_VALUE.error("The value must be on or off"));
+    }
+
+    /** SQL_ASCII means that bytes pass unchanged, and is what a client without a locale asks for. */
+    private static String checkEncoding(String text) {
+        if (!text.matches("(?i)'?(utf-?8|unicode|sql_ascii)'?")) {
+            throw SqlState.NOT_SUPPORTED.error("client_encoding can only be UTF8");
+        }
+        return text.equalsIgnoreCase("sql_ascii") ? "SQL_ASCII" : "UTF8";
+    }
+
+    /** A setting that takes any spelling of its one value. */
+    private static Map.Entry<String, Variable> only(String name, String value, String spellings) {
+        return Map.entry(name, new Variable(value, text -> {
+            if (text.length() > MAX_FREE_CHARS || !text.toLowerCase(Locale.ROOT).matches(spellings)) {
+                throw SqlState.NOT_SUPPORTED.error("%s can only be %s".formatted(name, value));
+            }
+            return value;
+        }));
+    }
+
+    /** A setting that drivers send, and that has nothing to act on. */
+    private static Map.Entry<String, Variable> free(String name, String value) {
+        return Map.entry(name, new Variable(value, text -> text.substring(0, Math.min(text.length(), MAX_FREE_CHARS))));
+    }
+
+    private static Map.Entry<String, Variable> fixed(String name, String value) {
+        return Map.entry(name, new Variable(value, _ -> {
+            throw SqlState.FIXED_SETTING.error(name + " cannot be set");
+        }));
+    }
+}

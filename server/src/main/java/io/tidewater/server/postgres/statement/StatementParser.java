@@ -1,0 +1,314 @@
+package io.tidewater.server.postgres.statement;
+
+import io.tidewater.server.postgres.statement.Lexeme.Kind;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Splits a client's text at its semicolons, and reads the statements that the connection itself carries out. */
+public final class StatementParser {
+    /** The SQL service's own limit, which here also bounds the memory that splitting takes. */
+    public static final int MAX_CHARS = 1 << 20;
+
+    private static final Set<String> CHANGES = Set.of("insert", "create", "alter", "drop", "cancel");
+    private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
+    private static final Map<String, String> SPELLED_OUT = Map.of(
+            "time zone", "timezone",
+            "transaction isolation level", "transaction_isolation",
+            "session authorization", "session_authorization",
+            "names", "client_encoding",
+            "schema", "search_path");
+
+    private final Words words;
+
+    private StatementParser(Words words) {
+        this.words = words;
+    }
+
+    /** Gives at least one statement. A mistake that it finds in any of them refuses all. */
+    public static List<Statement> parse(String source) {
+        if (source.length() > MAX_CHARS) {
+            throw SqlState.LIMIT_EXCEEDED.error(
+                    "SQL text can have at most %d characters; send many rows with COPY".formatted(MAX_CHARS));
+        }
+        List<Statement> statements = new ArrayList<>();
+        List<Lexeme> current = new ArrayList<>();
+        Lexer lexer = new Lexer(source);
+        Lexeme lexeme;
+        do {
+            lexeme = lexer.next();
+            if (lexeme.kind() != Kind.END && !lexeme.is(";")) {
+                current.add(lexeme);
+            } else if (!current.isEmpty()) {
+                current.add(new Lexeme(Kind.END, "", lexeme.start(), lexeme.start()));
+                statements.add(new StatementParser(new Words(source, current)).whole());
+                current = new ArrayList<>();
+            }
+        } while (lexeme.kind() != Kind.END);
+        return statements.isEmpty() ? List.of(new Statement.Empty()) : statements;
+    }
+
+    private Statement whole() {
+        Statement statement = statement();
+        if (!words.atEnd()) {
+            throw words.expected("the end of the statement");
+        }
+        return statement;
+    }
+
+    private Statement statement() {
+        String keyword = words.peek().kind() == Kind.WORD ? words.peek().value() : "";
+        if (CHANGES.contains(keyword)) {
+            return new Statement.Change(words.rest(), keyword);
+        }
+        if (words.accept("select set_config (", "select pg_catalog . set_config (")) {
+            return setConfig();
+        }
+        if (keyword.equals("show") && words.peek(1).is("tables")) {
+            return new Statement.Read(words.rest());
+        }
+        return switch (keyword) {
+            case "set", "reset", "show", "discard", "deallocate" -> aboutSession(words.take());
+            case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
+                aboutBlock(words.take());
+            case "declare", "fetch", "move", "close" -> aboutCursor(words.take());
+            case "copy" -> copy();
+            case "prepare", "execute", "listen", "notify", "grant", "revoke", "vacuum", "lock", "do", "call" ->
+                throw words.unsupported(keyword.toUpperCase(Locale.ROOT) + " is not supported");
+            default -> new Statement.Read(words.rest());
+        };
+    }
+
+    private Statement aboutSession(Lexeme keyword) {
+        return switch (keyword.value()) {
+            case "set" -> set();
+            case "reset" -> new Statement.Assign(settingOrAll(), List.of(), false, "RESET");
+            case "show" -> new Statement.Show(settingOrAll());
+            case "deallocate" -> {
+                words.accept("prepare");
+                yield new Statement.Deallocate(nameOrAll());
+            }
+            default -> {
+                if (words.accept("plans", "sequences", "temporary", "temp")) {
+                    yield new Statement.Accepted("DISCARD");
+                }
+                words.expect("all");
+                yield new Statement.DiscardAll();
+            }
+        };
+    }
+
+    private Statement set() {
+        if (words.accept("transaction", "session characteristics as transaction")) {
+            transactionModes();
+            return new Statement.Accepted("SET");
+        }
+        boolean local = words.accept("local");
+        if (!words.peek(1).is("authorization")) {
+            words.accept("session");
+        }
+        String name = setting();
+        words.accept("to", "=");
+        return new Statement.Assign(
+                name, words.accept("default", "local") ? List.of() : words.separated(",", this::value), local, "SET");
+    }
+
+    private Statement setConfig() {
+        Lexeme name = value();
+        words.expect(",");
+        Lexeme value = value();
+        words.expect(",");
+        boolean local = words.accept("true");
+        if (!local) {
+            words.expect("false");
+        }
+        words.expect(")");
+        return new Statement.SetConfig(name, value, local);
+    }
+
+    private String settingOrAll() {
+        return words.accept("all") ? Statement.ALL : setting();
+    }
+
+    private String nameOrAll() {
+        return words.accept("all") ? Statement.ALL : words.name();
+    }
+
+    private String setting() {
+        for (Map.Entry<String, String> phrase : SPELLED_OUT.entrySet()) {
+            if (words.accept(phrase.getKey())) {
+                return phrase.getValue();
+            }
+        }
+        return String.join(".", words.separated(".", words::name));
+    }
+
+    private Lexeme value() {
+        String sign = words.accept("-") ? "-" : "";
+        if (words.atEnd() || words.peek().kind() == Kind.SYMBOL) {
+            throw words.expected("a value");
+        }
+        Lexeme value = words.take();
+        return sign.isEmpty() ? value : new Lexeme(Kind.NUMBER, sign + value.value(), value.start(), value.end());
+    }
+
+    private Statement aboutBlock(Lexeme keyword) {
+        if (keyword.is("savepoint")) {
+            return new Statement.Savepoint(words.name());
+        }
+        if (keyword.is("release")) {
+            words.accept("savepoint");
+            return new Statement.Release(words.name());
+        }
+        words.accept("transaction", "work");
+        if (keyword.is("begin") || keyword.is("start")) {
+            transactionModes();
+            return new Statement.Begin(keyword.is("begin") ? "BEGIN" : "START TRANSACTION");
+        }
+        if (keyword.is("rollback") && words.accept("to savepoint", "to")) {
+            return new Statement.RollbackTo(words.name());
+        }
+        words.accept("and no chain");
+        return new Statement.End(keyword.is("commit") || keyword.is("end"));
+    }
+
+    /** A block reads at one cut and writes nothing, which meets every isolation level. */
+    private void transactionModes() {
+        while (!words.atEnd()) {
+            if (!words.accept(
+                    ",",
+                    "isolation level serializable",
+                    "isolation level repeatable read",
+                    "isolation level read committed",
+                    "isolation level read uncommitted",
+                    "read only",
+                    "read write",
+                    "deferrable",
+                    "not deferrable")) {
+                throw words.expected("an isolation level, READ ONLY or READ WRITE");
+            }
+        }
+    }
+
+    private Statement aboutCursor(Lexeme keyword) {
+        return switch (keyword.value()) {
+            case "declare" -> declare();
+            case "close" -> new Statement.Close(nameOrAll());
+            default -> fetch(keyword.is("move"));
+        };
+    }
+
+    private Statement declare() {
+        String name = words.name();
+        boolean binary = false;
+        while (!words.accept("cursor")) {
+            if (words.peek().is("scroll")) {
+                throw words.unsupported("A cursor only moves forward");
+            }
+            if (words.accept("binary")) {
+                binary = true;
+            } else if (!words.accept("insensitive", "asensitive", "no scroll")) {
+                throw words.expected("CURSOR");
+            }
+        }
+        boolean hold = !words.accept("without hold") && words.accept("with hold");
+        words.expect("for");
+        return new Statement.Declare(name, binary, hold, query(words.rest()));
+    }
+
+    private Statement fetch(boolean skip) {
+        words.accept("forward", "next");
+        long count = 1;
+        if (words.accept("all")) {
+            count = Long.MAX_VALUE;
+        } else if (words.peek().kind() == Kind.NUMBER && words.peek().value().matches("[1-9]\\d{0,17}")) {
+            count = Long.parseLong(words.take().value());
+        } else if (!words.peek().isName()
+                || words.accept("backward", "prior", "first", "last", "absolute", "relative")) {
+            throw words.unsupported("A cursor only moves forward, by NEXT, ALL or a number of rows");
+        }
+        words.accept("from", "in");
+        return new Statement.Fetch(words.name(), count, skip);
+    }
+
+    private Statement copy() {
+        words.take();
+        if (words.accept("(")) {
+            Statement.Sql query = query(words.enclosed());
+            direction("to stdout");
+            return new Statement.CopyOut(query, copyOptions());
+        }
+        List<String> path = words.separated(".", words::name);
+        List<String> columns = words.accept("(") ? closed(words.separated(",", words::name)) : List.of();
+        if (words.peek().is("from")) {
+            if (path.size() > 2 || (path.size() == 2 && !SCHEMAS.contains(path.getFirst()))) {
+                throw SqlState.UNDEFINED_TABLE.error("There is no table named " + String.join(".", path));
+            }
+            direction("from stdin");
+            return new Statement.CopyIn(path.getLast(), columns, copyOptions());
+        }
+        direction("to stdout");
+        String query =
+                "SELECT %s FROM %s".formatted(columns.isEmpty() ? "*" : quoted(columns, ", "), quoted(path, "."));
+        return new Statement.CopyOut(new Statement.Sql(query, 0, query.length()), copyOptions());
+    }
+
+    private void direction(String phrase) {
+        if (!words.accept(phrase)) {
+            throw words.unsupported("COPY reaches no files: use FROM STDIN or TO STDOUT, or psql's \\copy");
+        }
+    }
+
+    /** In parentheses, or in the older spelling without them. */
+    private Map<String, String> copyOptions() {
+        words.accept("with");
+        Map<String, String> options = new HashMap<>();
+        if (words.accept("(")) {
+            closed(words.separated(",", () -> {
+                String name = words.name();
+                if (words.peek().is("(") || words.peek().is("*")) {
+                    throw words.unsupported("COPY has no options for single columns");
+                }
+                boolean bare = words.peek().is(",") || words.peek().is(")");
+                options.put(name, bare ? "true" : value().value());
+                return name;
+            }));
+            return options;
+        }
+        while (!words.atEnd()) {
+            String name = words.name();
+            words.accept("as");
+            switch (name) {
+                case "csv", "binary" -> options.put("format", name);
+                case "header" -> options.put(name, "true");
+                default -> options.put(name, value().value());
+            }
+        }
+        return options;
+    }
+
+    /** Keeps a write from hiding inside a statement that counts as a read. */
+    private static Statement.Sql query(Statement.Sql sql) {
+        Lexeme first = new Lexer(sql.text()).next();
+        if (first.kind() == Kind.WORD && CHANGES.contains(first.value())) {
+            throw SqlState.SYNTAX_ERROR.error("Expected a query").at(sql.source(), sql.start());
+        }
+        return sql;
+    }
+
+    private <T> T closed(T inside) {
+        words.expect(")");
+        return inside;
+    }
+
+    private static String quoted(List<String> names, String separator) {
+        return names.stream()
+                .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(separator));
+    }
+}

@@ -1,0 +1,118 @@
+package io.tidewater.server.postgres.types;
+
+import io.tidewater.server.postgres.wire.Message;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.IntSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Turns the bytes of a Bind message into values for the SQL service. */
+public final class Parameters {
+    /** The client leaves the type to the server. */
+    public static final int UNSPECIFIED = 0;
+
+    private static final int MAX_NUMBER_CHARS = 1_000;
+
+    /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
+    private static final Pattern WITH_OFFSET = Pattern.compile(
+            "(\\d{4}-\\d\\d-\\d\\d(?:[ T]\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)?) ?[-+]\\d\\d(?::\\d\\d){0,2}");
+
+    private Parameters() {}
+
+    /** {@code inferredOid} plans the statement, so it is asked only when the bytes cannot be read without it. */
+    public static Object read(ByteBuffer bytes, boolean binary, int declaredOid, IntSupplier inferredOid) {
+        if (binary) {
+            int oid = declaredOid == UNSPECIFIED ? inferredOid.getAsInt() : declaredOid;
+            return BinaryFormat.read(typeOf(oid).orElseThrow(() -> unsupported(oid)), bytes);
+        }
+        String text = Message.decode(bytes);
+        boolean ambiguous = declaredOid == UNSPECIFIED
+                && (text.startsWith("\\x") || WITH_OFFSET.matcher(text).matches());
+        PostgresType type =
+                typeOf(ambiguous ? inferredOid.getAsInt() : declaredOid).orElse(PostgresType.TEXT);
+        try {
+            return parse(type, text);
+        } catch (IllegalArgumentException _) {
+            throw SqlState.INVALID_TEXT.error("A parameter is not a valid " + type.displayName());
+        }
+    }
+
+    /**
+     * The SQL type that a parameter is cast to, so that its type does not follow its value as a literal's does. Text
+     * needs none, and a decimal's scale is its value's.
+     */
+    public static Optional<String> castFor(int declaredOid) {
+        return PostgresType.withOid(declaredOid).flatMap(type -> switch (type) {
+            case TEXT, NAME, BPCHAR, VARCHAR, NUMERIC -> Optional.empty();
+            case INT2 -> Optional.of("INTEGER");
+            case OID -> Optional.of("BIGINT");
+            default -> type.sqlNames().stream().findFirst();
+        });
+    }
+
+    private static Optional<PostgresType> typeOf(int oid) {
+        if (PostgresType.withArrayOid(oid).isPresent()) {
+            throw unsupported(oid);
+        }
+        return PostgresType.withOid(oid);
+    }
+
+    private static Object parse(PostgresType type, String text) {
+        return switch (type) {
+            case BOOL -> parseBoolean(text.strip());
+            case INT2, INT4, INT8, OID -> Long.parseLong(text.strip());
+            case FLOAT4 -> (float) parseFloating(text.strip());
+            case FLOAT8 -> parseFloating(text.strip());
+            case NUMERIC -> parseDecimal(text.strip());
+            case BYTEA -> TextFormat.parseBytes(text);
+            case DATE, TIMESTAMP -> {
+                Matcher zoned = WITH_OFFSET.matcher(text);
+                yield zoned.matches() ? zoned.group(1) : text;
+            }
+            default -> text;
+        };
+    }
+
+    /**
+     * Reads any of PostgreSQL's spellings.
+     *
+     * @throws IllegalArgumentException if it is none
+     */
+    public static boolean parseBoolean(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "t", "true", "y", "yes", "on", "1" -> true;
+            case "f", "false", "n", "no", "off", "0" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
+    }
+
+    private static double parseFloating(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "nan" -> Double.NaN;
+            case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
+            case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+            default -> Math.copySign(exact(text).doubleValue(), text.startsWith("-") ? -1 : 1);
+        };
+    }
+
+    private static Object parseDecimal(String text) {
+        return text.isEmpty() || text.charAt(text.length() - 1) > '9' ? (Object) parseFloating(text) : exact(text);
+    }
+
+    private static BigDecimal exact(String text) {
+        if (text.length() > MAX_NUMBER_CHARS) {
+            throw new IllegalArgumentException();
+        }
+        return new BigDecimal(text);
+    }
+
+    private static RuntimeException unsupported(int oid) {
+        return SqlState.NOT_SUPPORTED.error(
+                "A parameter cannot have the type with OID %d; send text and cast it, and for an array, JSON"
+                        .formatted(oid));
+    }
+}

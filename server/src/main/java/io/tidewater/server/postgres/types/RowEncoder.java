@@ -1,0 +1,64 @@
+package io.tidewater.server.postgres.types;
+
+import io.netty.buffer.ByteBuf;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.server.postgres.wire.MessageWriter;
+import io.tidewater.server.postgres.wire.SqlState;
+import java.util.List;
+
+/** Writes the bodies of a result's RowDescription and DataRow messages. */
+public final class RowEncoder {
+    private final List<ResultColumn> columns;
+    private final PostgresType[] types;
+    private final boolean[] binary;
+
+    public RowEncoder(List<ResultColumn> columns, List<Boolean> formats) {
+        this.columns = columns;
+        types = columns.stream().map(PostgresType::of).toArray(PostgresType[]::new);
+        binary = spread(formats, columns.size());
+    }
+
+    /** Whether each value is binary, given no format, one for all, or one for each. */
+    public static boolean[] spread(List<Boolean> formats, int count) {
+        if (formats.size() > 1 && formats.size() != count) {
+            throw SqlState.PROTOCOL_VIOLATION.error(
+                    "Bind has %d formats for %d values".formatted(formats.size(), count));
+        }
+        boolean[] binary = new boolean[count];
+        for (int index = 0; index < count && !formats.isEmpty(); index++) {
+            binary[index] = formats.get(formats.size() == 1 ? 0 : index);
+        }
+        return binary;
+    }
+
+    public void describe(ByteBuf out) {
+        out.writeShort(types.length);
+        for (int index = 0; index < types.length; index++) {
+            MessageWriter.writeString(out, columns.get(index).name())
+                    .writeInt(0)
+                    .writeShort(0)
+                    .writeInt(types[index].oid())
+                    .writeShort(types[index].lengthBytes())
+                    .writeInt(PostgresType.modifier(columns.get(index).carrier()))
+                    .writeShort(binary[index] ? 1 : 0);
+        }
+    }
+
+    public void write(ColumnVector[] vectors, int row, ByteBuf out) {
+        out.writeShort(types.length);
+        for (int index = 0; index < types.length; index++) {
+            int lengthAt = out.writerIndex();
+            out.writeInt(-1);
+            if (vectors[index].isNull(row)) {
+                continue;
+            }
+            if (binary[index]) {
+                BinaryFormat.write(types[index], vectors[index], row, out);
+            } else {
+                TextFormat.write(vectors[index], row, out);
+            }
+            out.setInt(lengthAt, out.writerIndex() - lengthAt - 4);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+-- PostgreSQL's functions, each as "name = expression;". $1 is the first argument, and a missing one is NULL.
+-- A subquery's own columns have names that no caller's argument would use.
+
+version = 'PostgreSQL 14.0 (Tidewater)';
+current_database = 'tidewater';
+current_catalog = 'tidewater';
+current_user = 'tidewater';
+current_role = 'tidewater';
+session_user = 'tidewater';
+current_schema = 'public';
+current_schemas = CASE WHEN $1 THEN ['pg_catalog', 'public'] ELSE ['public'] END;
+pg_is_in_recovery = false;
+pg_get_userbyid = 'tidewater';
+pg_encoding_to_char = 'UTF8';
+
+-- The relations list only what the caller may read, and all of it is in the schema public.
+pg_table_is_visible = true;
+pg_type_is_visible = true;
+pg_function_is_visible = true;
+has_schema_privilege = true;
+pg_relation_is_publishable = false;
+
+-- Nothing has a comment, a default, a constraint, a trigger or PostgreSQL's kind of index.
+obj_description = CAST(NULL AS TEXT);
+col_description = CAST(NULL AS TEXT);
+shobj_description = CAST(NULL AS TEXT);
+pg_get_expr = CAST(NULL AS TEXT);
+pg_get_constraintdef = CAST(NULL AS TEXT);
+pg_get_indexdef = CAST(NULL AS TEXT);
+pg_get_triggerdef = CAST(NULL AS TEXT);
+pg_get_serial_sequence = CAST(NULL AS TEXT);
+pg_get_statisticsobjdef_columns = CAST(NULL AS TEXT);
+pg_get_function_result = CAST(NULL AS TEXT);
+pg_get_function_arguments = CAST(NULL AS TEXT);
+pg_tablespace_location = CAST(NULL AS TEXT);
+pg_indexam_has_property = false;
+information_schema._pg_expandarray = {'x': $1[1], 'n': 1};
+
+-- Sizes are in system.files, and not known here.
+pg_table_size = CAST(NULL AS BIGINT);
+pg_relation_size = CAST(NULL AS BIGINT);
+pg_total_relation_size = CAST(NULL AS BIGINT);
+pg_size_pretty = format_bytes($1);
+
+pg_get_viewdef = SELECT found_text FROM (SELECT oid AS found_oid, definition AS found_text FROM pg_relations) WHERE found_oid = $1;
+to_regclass = SELECT found_oid FROM (SELECT oid AS found_oid, name AS found_name FROM pg_relations)
+  WHERE lower(found_name) = lower(regexp_replace(replace($1, '"', ''), '^public\.', ''));
+pg_show_regclass = SELECT found_name FROM (SELECT oid AS found_oid, name AS found_name FROM pg_relations) WHERE found_oid = $1;
+to_regtype = SELECT found_oid FROM (SELECT oid AS found_oid, typname AS found_name FROM pg_known_types)
+  WHERE $1 IN (found_name, pg_name_of_type(found_oid));
+pg_show_regtype = pg_name_of_type($1);
+format_type = pg_name_of_type($1)
+  || CASE WHEN $1 = 1700 AND $2 >= 4 THEN concat('(', ($2 - 4) >> 16, ',', ($2 - 4) & 65535, ')') ELSE '' END;
+
+quote_ident = CASE WHEN regexp_full_match($1, '[a-z_][a-z0-9_]*')
+    AND $1 NOT IN ('all', 'case', 'check', 'column', 'default', 'desc', 'end', 'from', 'group', 'limit', 'offset', 'order',
+                   'select', 'table', 'to', 'user', 'where', 'window')
+  THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
+parse_ident = regexp_extract_all(replace($1, '"', ''), '[^.]+');
+array_lower = CASE WHEN len($1) > 0 THEN 1 END;
+array_upper = nullif(len($1), 0);

@@ -1,0 +1,95 @@
+-- PostgreSQL's catalog as of version 14, each relation as "name = query;". Only the columns that tools ask for are here.
+
+-- Tables and views. An OID comes from the table's ID and the name, so it is the same on every node.
+pg_relations = SELECT CAST(16384 + hash(table_id, name) % 2000000000 AS BIGINT) AS oid, name, kind, definition
+  FROM system.tables WHERE kind <> 'index';
+
+pg_fields = SELECT r.oid AS relation_oid, c.table_name, c.column_name, c.ordinal, c.nullable,
+    coalesce(pg_oid_of_type(regexp_replace(c.type, '\(\d+, ?\d+\)$', '')),
+             CASE WHEN regexp_matches(c.type, '^(STRUCT|MAP|UNION)|\]$') THEN 114 ELSE 25 END) AS type_oid,
+    TRY_CAST(regexp_extract(c.type, '^DECIMAL\((\d+), ?\d+\)$', 1) AS INTEGER) AS digits,
+    TRY_CAST(regexp_extract(c.type, '^DECIMAL\(\d+, ?(\d+)\)$', 1) AS INTEGER) AS fraction_digits
+  FROM system.columns c JOIN pg_relations r ON r.name = c.table_name;
+
+pg_namespace = SELECT oid, nspname, 10 AS nspowner, CAST(NULL AS TEXT[]) AS nspacl
+  FROM (VALUES (11, 'pg_catalog'), (12, 'information_schema'), (2200, 'public')) n(oid, nspname);
+
+pg_database = SELECT 1 AS oid, 'tidewater' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate, 'C' AS datctype,
+  false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 0 AS dattablespace, CAST(NULL AS TEXT[]) AS datacl;
+
+pg_roles = SELECT 10 AS oid, 'tidewater' AS rolname, false AS rolsuper, true AS rolinherit, false AS rolcreaterole,
+  false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit,
+  CAST(NULL AS TIMESTAMPTZ) AS rolvaliduntil;
+
+pg_class = SELECT oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner, 0 AS relam,
+    0 AS reltablespace, 0 AS relpages, CAST(-1 AS REAL) AS reltuples, 0 AS reltoastrelid, false AS relhasindex,
+    'p' AS relpersistence, CASE kind WHEN 'view' THEN 'm' ELSE 'r' END AS relkind, 0 AS relchecks, false AS relhasrules,
+    false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
+    true AS relispopulated, 'd' AS relreplident, false AS relispartition, CAST(NULL AS TEXT[]) AS relacl,
+    CAST(NULL AS TEXT[]) AS reloptions, CAST(NULL AS TEXT) AS relpartbound
+  FROM pg_relations;
+
+pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid AS atttypid, t.typlen AS attlen,
+    ordinal AS attnum, coalesce(digits * 65536 + fraction_digits + 4, -1) AS atttypmod, 0 AS attndims,
+    NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    0 AS attcollation, 'p' AS attstorage, '' AS attcompression, -1 AS attstattarget, CAST(NULL AS TEXT[]) AS attacl
+  FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid;
+
+pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid,
+    0 AS typelem, 0 AS typarray, typname || 'in' AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
+    0 AS typcollation, CAST(NULL AS TEXT) AS typdefault
+  FROM pg_known_types;
+
+pg_tables = SELECT 'public' AS schemaname, name AS tablename, 'tidewater' AS tableowner FROM pg_relations WHERE kind = 'table';
+
+pg_matviews = SELECT 'public' AS schemaname, name AS matviewname, 'tidewater' AS matviewowner, true AS ispopulated, definition
+  FROM pg_relations WHERE kind = 'view';
+
+information_schema.schemata = SELECT 'tidewater' AS catalog_name, nspname AS schema_name, 'tidewater' AS schema_owner
+  FROM pg_namespace;
+
+-- PostgreSQL leaves materialized views out of these, but a dashboard's editor should offer them.
+information_schema.tables = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, name AS table_name,
+    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
+  FROM pg_relations;
+
+information_schema.views = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, name AS table_name,
+    definition AS view_definition
+  FROM pg_relations WHERE kind = 'view';
+
+information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, table_name, column_name,
+    ordinal AS ordinal_position, CAST(NULL AS TEXT) AS column_default,
+    CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, pg_name_of_type(type_oid) AS data_type,
+    CAST(NULL AS INTEGER) AS character_maximum_length, digits AS numeric_precision, fraction_digits AS numeric_scale,
+    'pg_catalog' AS udt_schema, t.typname AS udt_name
+  FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid ORDER BY table_name, ordinal;
+
+-- What Tidewater has none of.
+information_schema.table_constraints = SELECT '' AS constraint_schema, '' AS constraint_name, '' AS table_schema,
+  '' AS table_name, '' AS constraint_type WHERE false;
+information_schema.key_column_usage = SELECT '' AS constraint_schema, '' AS constraint_name, '' AS table_schema,
+  '' AS table_name, '' AS column_name, 0 AS ordinal_position WHERE false;
+pg_am = SELECT 0 AS oid, '' AS amname WHERE false;
+pg_attrdef = SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
+pg_auth_members = SELECT 0 AS roleid, 0 AS member WHERE false;
+pg_collation = SELECT 0 AS oid, '' AS collname WHERE false;
+pg_constraint = SELECT 0 AS oid, '' AS conname, 0 AS connamespace, '' AS contype, false AS condeferrable,
+  false AS condeferred, 0 AS conrelid, 0 AS conindid, 0 AS conparentid, 0 AS confrelid, '' AS confupdtype,
+  '' AS confdeltype, [0] AS conkey, [0] AS confkey WHERE false;
+pg_depend = SELECT 0 AS classid, 0 AS objid, 0 AS refclassid, 0 AS refobjid, 0 AS refobjsubid, '' AS deptype WHERE false;
+pg_description = SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
+pg_enum = SELECT 0 AS oid, 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
+pg_extension = SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion WHERE false;
+pg_index = SELECT 0 AS indexrelid, 0 AS indrelid, 0 AS indnkeyatts, false AS indisunique, false AS indisprimary,
+  false AS indisclustered, false AS indisvalid, false AS indisreplident, [0] AS indkey, [0] AS indoption,
+  '' AS indexprs, '' AS indpred WHERE false;
+pg_inherits = SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false;
+pg_policy = SELECT '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive, [0] AS polroles,
+  '' AS polqual, '' AS polwithcheck WHERE false;
+pg_proc = SELECT 0 AS oid, '' AS proname, 0 AS pronamespace, '' AS prokind, 0 AS prorettype WHERE false;
+pg_publication = SELECT 0 AS oid, '' AS pubname, false AS puballtables WHERE false;
+pg_publication_rel = SELECT 0 AS prpubid, 0 AS prrelid WHERE false;
+pg_statistic_ext = SELECT 0 AS oid, 0 AS stxrelid, 0 AS stxnamespace, '' AS stxname, [''] AS stxkind,
+  0 AS stxstattarget WHERE false;
+pg_tablespace = SELECT 0 AS oid, '' AS spcname WHERE false;
+pg_views = SELECT '' AS schemaname, '' AS viewname, '' AS viewowner, '' AS definition WHERE false;
