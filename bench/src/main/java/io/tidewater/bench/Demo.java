@@ -52,7 +52,7 @@ public final class Demo {
     public int run() throws InterruptedException {
         Workload wanted = WorkloadFile.read("halyard").scaled(SCALE);
         long seed = ThreadLocalRandom.current().nextLong(1_000_000);
-        try (Run run = new Run(target, wanted, new Shard(0, 1, true), seed, 1, null, line -> say("%s", null, line))) {
+        try (Run run = new Run(target, wanted, new Shard(0, 1, true), seed, 1, null, line -> say("%s", line))) {
             say("Halyard is a made-up power grid, with sensors, meters and repair crews' notes.");
             run.prepare();
             List<TableSpec> tables = run.workload().tables();
