@@ -22,6 +22,7 @@
     <module>objects</module>
     <module>lake</module>
     <module>query</module>
+    <module>sim</module>
     <module>server</module>
     <module>bench</module>
     <module>check</module>

@@ -26,7 +26,7 @@
 
   <build>
     <plugins>
-      <!-- The simulation, for modules that run it with the production controller and committer. -->
+      <!-- The simulator, for the sim module. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

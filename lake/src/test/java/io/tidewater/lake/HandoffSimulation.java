@@ -2,35 +2,23 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.commit.Change;
-import io.tidewater.lake.commit.CommitPlan;
-import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.seal.SealQueue;
+import io.tidewater.lake.sim.Bug;
+import io.tidewater.lake.sim.SimulatedCommitter;
+import io.tidewater.lake.sim.SimulatedSealer;
+import io.tidewater.lake.sim.SimulatedTable;
 import io.tidewater.lake.testing.FakeFiles;
 import io.tidewater.lake.testing.FakeLeader;
 import io.tidewater.lake.testing.FakeLog;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
-import io.tidewater.lake.upkeep.Garbage;
-import io.tidewater.lake.upkeep.MergePolicy;
-import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.PartitionState;
-import io.tidewater.spi.log.Unsealed;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,7 +26,7 @@ import java.util.stream.Stream;
  * The lake's deciding classes on one thread, in an order drawn from a seed. Every upload, message and conditional PUT is
  * an event that may wait any time or be lost. Two committers compete throughout, and deposed leaders go on sealing.
  */
-final class HandoffSimulation {
+final class HandoffSimulation implements SimulatedTable.Surroundings {
     private static final int PARTITIONS = 3;
     private static final LakeSettings SETTINGS = Tables.settings(
             "seal.max_bytes",
@@ -54,58 +42,31 @@ final class HandoffSimulation {
             "catalog.snapshot_retention",
             "4s");
 
-    /** A mistake in the driver, which the invariants must catch. */
-    enum Bug {
-        NONE,
-        UNCONDITIONAL_PUT,
-        CLEAN_UP_AFTER_UNKNOWN_OUTCOME,
-        DELETE_WITHOUT_CONDEMNING,
-        IGNORE_PINS,
-        DURABLE_ON_UPLOAD
-    }
-
     private final class Node {
         final FakeLeader leader = new FakeLeader(log);
-        final SealQueue queue = new SealQueue(SETTINGS, 0);
+        final SimulatedSealer sealer = new SimulatedSealer(table, leader, "n");
         final List<Root> pins = new ArrayList<>();
-        Root known = head;
-    }
-
-    private final class Office {
-        final Map<Change, LongConsumer> waiting = new LinkedHashMap<>();
-        final Garbage garbage = new Garbage(SETTINGS.graceMillis());
-        final MergePolicy policy = new MergePolicy(SETTINGS);
-        Root base = head;
-
-        /** Every call ends in an answer or a timeout, so a repeated change must not push out its twin's reply. */
-        void enqueue(Change change, LongConsumer reply) {
-            waiting.merge(change, reply, LongConsumer::andThen);
-        }
+        Root known = table.head();
     }
 
     private final SplittableRandom random;
-    private final Bug bug;
+
     private final FakeLog log = new FakeLog(PARTITIONS);
-    private final Map<String, byte[]> store = new TreeMap<>();
-    private final Map<String, List<FileEntry>> manifests = new HashMap<>();
-    private final Map<Long, Root> history = new HashMap<>();
+    private final SimulatedTable table;
     private final List<Runnable> events = new ArrayList<>();
     private final List<Node> nodes;
-    private final Office[] offices;
-    private Root head = Root.beforeFirst(Tables.readings(PARTITIONS));
+    private final SimulatedCommitter[] offices;
+
     private long nowMillis;
-    private long horizon;
-    private int checkedSize;
+
     private boolean faulty = true;
 
     HandoffSimulation(long seed, Bug bug) {
         this.random = new SplittableRandom(seed);
-        this.bug = bug;
-        CommitPlan.Prepared first = new CommitPlan(head, _ -> List.of(), SETTINGS).prepare(0, 0, key -> key);
-        store.putAll(first.objects());
-        publish(first.root());
+
+        table = new SimulatedTable(PARTITIONS, SETTINGS, bug, random, this);
         nodes = List.of(new Node(), new Node());
-        offices = new Office[] {new Office(), new Office()};
+        offices = new SimulatedCommitter[] {new SimulatedCommitter(table), new SimulatedCommitter(table)};
         IntStream.range(0, PARTITIONS)
                 .forEach(partition -> nodes.get(partition % 2).leader.led.add(partition));
     }
@@ -115,11 +76,11 @@ final class HandoffSimulation {
         for (int step = 0; step < steps; step++) {
             nowMillis += random.nextInt(20);
             step();
-            checkNeededObjectsExist();
+            table.checkNeededObjectsExist();
             checkDurableIsInTheCatalog();
         }
         checkProgressOnceFaultsStop();
-        return List.copyOf(store.keySet());
+        return table.keys();
     }
 
     private void step() {
@@ -140,11 +101,9 @@ final class HandoffSimulation {
         } else if (roll < 70) {
             tick(node);
         } else if (roll < 78) {
-            commit(offices[which]);
+            offices[which].commit();
         } else if (roll < 85) {
-            node.known = history.get(random.nextLong(node.known.version(), head.version() + 1));
-            // A node takes up no version whose objects the collector has been allowed to delete.
-            node.known = node.known.version() < horizon ? head : node.known;
+            node.known = table.laterVersion(node.known);
         } else {
             disturb(node, which, partition);
         }
@@ -162,205 +121,59 @@ final class HandoffSimulation {
                     }
                 }));
             }
-            case 2 -> node.queue.hurry();
+            case 2 -> node.sealer.hurry();
             case 3 -> node.pins.add(node.known);
             case 4 -> node.pins.removeIf(_ -> random.nextBoolean());
             case 5 -> {
-                offices[which] = new Office();
-                nodes.forEach(any -> any.queue.sendAgain());
+                offices[which] = new SimulatedCommitter(table);
+                nodes.forEach(any -> any.sealer.onPlacement(true));
             }
-            case 6 -> checkpoint(offices[which]);
-            case 7, 8 -> compact(offices[which]);
-            case 9 -> sweep(offices[which]);
-            default -> collect(offices[which]);
+            case 6 -> offices[which].checkpoint();
+            case 7, 8 -> offices[which].compact();
+            case 9 -> offices[which].sweep();
+            default -> offices[which].collect();
         }
     }
 
-    private boolean fails() {
+    @Override
+    public boolean fails() {
         return faulty && random.nextInt(10) == 0;
     }
 
     private void tick(Node node) {
-        node.queue.settle(node.known);
-        node.leader.markDurable(Tables.ID, node.known.ends());
-        for (SealQueue.Attempt attempt : node.queue.toSend(nowMillis)) {
-            Office office = offices[fails() ? 1 : 0];
-            LongConsumer reply = version -> events.add(() -> {
-                if (version < 0 || fails()) {
-                    node.queue.unanswered(attempt, nowMillis);
-                } else {
-                    node.queue.answered(attempt, version);
-                }
-            });
-            events.add(fails() ? () -> reply.accept(-1) : () -> office.enqueue(attempt.append(), reply));
-        }
-        long backlogBytes = node.leader.backlogBytes(Tables.ID);
-        if (node.queue.shouldTake(new SealQueue.Load(backlogBytes, backlogBytes, 0), nowMillis)) {
-            seal(
-                    node,
-                    node.leader
-                            .unsealed(Tables.ID, node.queue.marks(), SETTINGS.sealMaxBytes())
-                            .join());
-        }
+        node.sealer.tick(node.known, () -> offices[fails() ? 1 : 0]);
     }
 
-    private void seal(Node node, Unsealed taken) {
-        long bytes = taken.rows().batches().stream()
-                .mapToLong(batch -> batch.batch().sizeBytes())
-                .sum();
-        long sealId = node.queue.taken(Change.Span.of(taken.deltas()), bytes, nowMillis);
-        if (taken.deltas().isEmpty()) {
-            return;
-        }
-        List<Row> rows = FakeFiles.rowsOf(taken.rows());
-        DataFile file = rows.isEmpty() ? null : upload(node.known, 0, rows);
-        events.add(() -> {
-            if (fails()) {
-                node.queue.failed(sealId, nowMillis);
-                return;
-            }
-            node.queue.uploaded(sealId, Tables.append(taken.deltas(), file));
-            if (bug == Bug.DURABLE_ON_UPLOAD) {
-                node.leader.markDurable(Tables.ID, log.ends());
-            }
-        });
+    @Override
+    public long nowMillis() {
+        return nowMillis;
     }
 
-    private DataFile upload(Root basis, int level, List<Row> rows) {
-        String key = Keys.dataFile(Tables.ID, basis.version(), random.nextLong(), level, "n");
-        store.put(key, Row.toBytes(rows));
-        return Keys.describe(key, store.get(key).length, rows.size(), FakeFiles.boundsOf(rows));
+    @Override
+    public void later(Runnable event) {
+        events.add(event);
     }
 
-    private void commit(Office office) {
-        office.base = fails() ? office.base : head;
-        Root base = office.base;
-        Map<Change, LongConsumer> batch = new LinkedHashMap<>(office.waiting);
-        office.waiting.clear();
-        CommitPlan plan = new CommitPlan(base, ref -> manifests.get(ref.key()), SETTINGS);
-        batch.keySet().forEach(plan::offer);
-        if (!plan.hasChanges()) {
-            batch.values().forEach(reply -> reply.accept(base.version() == head.version() ? base.version() : -1));
-            return;
-        }
-        CommitPlan.Prepared next = plan.prepare(random.nextLong(), nowMillis, key -> key);
-        store.putAll(next.objects());
-        manifests.putAll(next.manifests());
-        boolean givenUp = fails();
-        if (givenUp) {
-            batch.values().forEach(reply -> reply.accept(-1));
-            if (bug == Bug.CLEAN_UP_AFTER_UNKNOWN_OUTCOME) {
-                store.keySet().removeAll(next.objects().keySet());
-            }
-        }
-        events.add(() -> {
-            boolean applied = (base.version() == head.version() || bug == Bug.UNCONDITIONAL_PUT) && !fails();
-            if (applied) {
-                publish(next.root());
-            }
-            if (applied && !givenUp) {
-                office.base = next.root();
-                office.garbage.add(next.retired(), next.root().version());
-                batch.values().forEach(reply -> reply.accept(next.root().version()));
-            } else if (!givenUp) {
-                batch.forEach(office::enqueue);
-            }
-        });
+    @Override
+    public List<Row> rowsOf(HotRows rows) {
+        return FakeFiles.rowsOf(rows);
     }
 
-    private void compact(Office office) {
-        Root root = office.base;
-        List<FileEntry> free = entries(root)
-                .filter(entry -> !entry.isSettled(root.table(), SETTINGS.settledBytes()))
-                .toList();
-        for (MergePolicy.Job job : office.policy.plan(root, free, 0, nowMillis)) {
-            if (job.inputs().stream().allMatch(input -> store.containsKey(input.key()))) {
-                List<FileEntry> outputs = rows(job.inputs().stream()).stream()
-                        .collect(Collectors.groupingBy(
-                                row -> job.splitByDay() ? (int) (row.timeMicros() / Tables.DAY) : job.day()))
-                        .entrySet()
-                        .stream()
-                        .map(day -> new FileEntry(upload(root, 1, day.getValue()), day.getKey(), 0, 0))
-                        .toList();
-                submit(office, new Change.Replace(job.inputs(), outputs));
-            }
-        }
-    }
-
-    private void checkpoint(Office office) {
-        Root root = head;
-        String key = Keys.checkpoint(Tables.ID, root.version(), random.nextLong());
-        store.put(key, SideFile.STATE.wrap(List.of(StateCodec.encode(state(root)))));
-        submit(office, new Change.Fold(root.stateFiles(), new Root.StateFile(key, 1)));
-    }
-
-    private void submit(Office office, Change change) {
-        events.add(() -> office.enqueue(change, _ -> {}));
-    }
-
-    private void sweep(Office office) {
-        Set<String> named = names(office.base);
-        for (String key : store.keySet()) {
-            if (named.contains(key)) {
-                continue;
-            }
-            if (Garbage.isCondemned(key, office.base) || bug == Bug.DELETE_WITHOUT_CONDEMNING) {
-                office.garbage.addFound(key, office.base);
-            } else if (random.nextInt(8) == 0) {
-                submit(office, new Change.Condemn(Keys.version(key) + 1));
-            }
-        }
-    }
-
-    private void collect(Office office) {
-        Garbage.Horizon at = office.garbage.observe(office.base, nowMillis);
-        horizon = Math.max(horizon, at.version());
-        List<Garbage.Versions> inUse =
-                inUse().map(root -> Garbage.Versions.of(root.version())).toList();
-        List<String> keys = office.garbage.deletable(at, bug == Bug.IGNORE_PINS ? List.of() : inUse);
-        office.garbage.deleted(keys);
-        events.add(() -> keys.forEach(store::remove));
-    }
-
-    private void publish(Root root) {
-        assertThat(root.version()).as("versions form one history").isEqualTo(head.version() + 1);
-        head = root;
-        history.put(root.version(), root);
-        checkNeededObjectsExist(root);
-        LakeCluster.assertSameRows(rows(entries(root)), log.rowsWithin(root.boundary()));
-        assertThat(StateCodec.encode(state(root)))
+    @Override
+    public void checkContent(Root root, List<Row> rows, List<PartitionState> state) {
+        LakeCluster.assertSameRows(rows, log.rowsWithin(root.boundary()));
+        assertThat(StateCodec.encode(state))
                 .as("the side files hold the state at the boundary")
                 .isEqualTo(StateCodec.encode(IntStream.range(0, PARTITIONS)
                         .mapToObj(partition -> log.stateAt(partition, root.recordNumbers()[partition]))
                         .toList()));
-        entries(root)
-                .forEach(entry -> assertThat(rows(Stream.of(entry)))
-                        .as("a file holds nothing beyond its source version")
-                        .allMatch(row -> row.position()
-                                <= history.get(entry.sourceVersion()).boundary()[row.partition()]));
-    }
-
-    private void checkNeededObjectsExist() {
-        if (store.size() != checkedSize) {
-            checkedSize = store.size();
-            Stream.concat(inUse(), head.kept().stream().map(snapshot -> history.get(snapshot.version())))
-                    .forEach(this::checkNeededObjectsExist);
-            checkNeededObjectsExist(head);
-        }
-    }
-
-    private void checkNeededObjectsExist(Root root) {
-        for (String key : names(root)) {
-            if (!store.containsKey(key)) {
-                throw new AssertionError("Version %d is in use, but %s is gone".formatted(root.version(), key));
-            }
-        }
     }
 
     private void checkDurableIsInTheCatalog() {
         for (Node node : nodes) {
             for (int partition = 0; partition < PARTITIONS; partition++) {
-                if (node.leader.durableEnd(partition).recordNumber() > head.recordNumbers()[partition]) {
+                if (node.leader.durableEnd(partition).recordNumber()
+                        > table.head().recordNumbers()[partition]) {
                     throw new AssertionError("A log was told that more is durable than the catalog holds");
                 }
             }
@@ -369,46 +182,24 @@ final class HandoffSimulation {
 
     private void checkProgressOnceFaultsStop() {
         faulty = false;
-        for (int round = 0; round < 200 && !head.ends().equals(log.ends()); round++) {
+        for (int round = 0; round < 200 && !table.head().ends().equals(log.ends()); round++) {
             nowMillis += 100;
             for (Node node : nodes) {
-                node.known = head;
+                node.known = table.head();
                 tick(node);
             }
-            for (Office office : offices) {
-                commit(office);
+            for (SimulatedCommitter office : offices) {
+                office.commit();
                 while (!events.isEmpty()) {
                     events.removeFirst().run();
                 }
             }
         }
-        assertThat(head.ends()).as("every record becomes durable").isEqualTo(log.ends());
+        assertThat(table.head().ends()).as("every record becomes durable").isEqualTo(log.ends());
     }
 
-    private Stream<Root> inUse() {
+    @Override
+    public Stream<Root> inUse() {
         return nodes.stream().flatMap(node -> Stream.concat(node.pins.stream(), Stream.of(node.known)));
-    }
-
-    private Set<String> names(Root root) {
-        Set<String> names = root.metadataKeys();
-        entries(root).forEach(entry -> names.add(entry.key()));
-        return names;
-    }
-
-    private Stream<FileEntry> entries(Root root) {
-        return root.manifests().stream().flatMap(ref -> manifests.get(ref.key()).stream());
-    }
-
-    private List<Row> rows(Stream<FileEntry> entries) {
-        return entries.flatMap(entry -> Row.fromBytes(store.get(entry.key())).stream())
-                .toList();
-    }
-
-    private List<PartitionState> state(Root root) {
-        return StateCodec.fold(
-                PARTITIONS,
-                root.stateFiles().stream()
-                        .map(file -> SideFile.STATE.unwrap(file.key(), store.get(file.key())))
-                        .toList());
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.lake.sim.Bug;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +20,7 @@ class HandoffSimulationTest {
                 .parallel()
                 .forEach(seed -> {
                     try {
-                        new HandoffSimulation(seed, HandoffSimulation.Bug.NONE).run(STEPS);
+                        new HandoffSimulation(seed, Bug.NONE).run(STEPS);
                     } catch (AssertionError | RuntimeException e) {
                         throw new AssertionError("Replay with -Dlake.first_seed=%d -Dlake.seeds=1".formatted(seed), e);
                     }
@@ -28,14 +29,14 @@ class HandoffSimulationTest {
 
     @Test
     void aSeedReplays() {
-        assertThat(new HandoffSimulation(7, HandoffSimulation.Bug.NONE).run(STEPS))
-                .isEqualTo(new HandoffSimulation(7, HandoffSimulation.Bug.NONE).run(STEPS))
+        assertThat(new HandoffSimulation(7, Bug.NONE).run(STEPS))
+                .isEqualTo(new HandoffSimulation(7, Bug.NONE).run(STEPS))
                 .anyMatch(key -> key.endsWith("-1-n.parquet"));
     }
 
     @ParameterizedTest
     @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
-    void aPlantedBugIsCaught(HandoffSimulation.Bug bug) {
+    void aPlantedBugIsCaught(Bug bug) {
         assertThatThrownBy(() -> LongStream.range(0, 20).forEach(seed -> new HandoffSimulation(seed, bug).run(STEPS)))
                 .isInstanceOf(AssertionError.class);
     }

@@ -7,11 +7,8 @@ import io.tidewater.control.link.Link;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.control.state.Ledger;
-import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
@@ -20,8 +17,6 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -34,10 +29,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * The production {@link Controller} and {@link Link}s on a simulated clock and network, all drawn from one seed. Raft is
- * reduced to what it guarantees: a proposal commits a little later, or may or may not if its leader is deposed.
- */
+/** The production {@link Controller} and {@link Link}s on a simulated clock and network, all drawn from one seed. */
 final class Simulation {
     static final Timing TIMING = new Timing(1_000, 20_000, 3_000);
 
@@ -90,36 +82,30 @@ final class Simulation {
 
     final Random random;
     final Map<String, Node> nodes = new TreeMap<>();
-    ControlState state = ControlState.EMPTY;
+
     long nowMillis;
     /** To and from the controller's leader. */
     long messages;
 
     long bytes;
-    long changes;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingLong(Event::sequence));
-    private final IdentityHashMap<byte[], Change> decoded = new IdentityHashMap<>();
-    private final Invariants invariants = new Invariants();
+    private final SimulatedController controller;
     private long sequence;
-    private Controller controller;
 
     Simulation(long seed, int nodeCount, int zoneCount) {
         random = new Random(seed);
+        controller = new SimulatedController(random, TIMING, new Network());
         for (int i = 0; i < nodeCount; i++) {
             start("n" + i, zoneCount == 0 ? "" : "z" + i % zoneCount);
         }
         elect(0);
         every(Controller.TICK_MILLIS, () -> {
-            handle(controller, _ -> {});
+            controller.handle(_ -> {});
             return true;
         });
-        runUntil(
-                "the cluster may be founded",
-                5_000,
-                () -> controller != null && controller.prepareFounding(ClusterRecord.NONE) == 1);
-        handle(controller, leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
+        runUntil("the cluster may be founded", 5_000, controller::tryFounding);
         runUntil(
                 "every node has registered",
                 60_000,
@@ -154,22 +140,24 @@ final class Simulation {
 
     /** Deposes the controller's leader. The next has only the replicated state. */
     void elect(long afterMillis) {
-        depose();
-        after(afterMillis, () -> {
-            depose();
-            Effects effects = new Effects();
-            controller = new Controller(state, List.of("n0", "n1", "n2"), TIMING, false, effects, nowMillis);
-            effects.owner = controller;
-        });
+        controller.elect(afterMillis);
+    }
+
+    ControlState state() {
+        return controller.state();
+    }
+
+    long changes() {
+        return controller.changes();
     }
 
     /** Repeats a request until it is answered, with a store that takes every edit at once. */
     Answer request(Command command) {
         ControlProtocol.Request request = new ControlProtocol.Request(random.nextLong(), command);
         while (true) {
-            runUntil("there is a leader", 10_000, () -> controller != null);
+            runUntil("there is a leader", 10_000, controller::hasLeader);
             AtomicReference<CompletableFuture<Answer>> answer = new AtomicReference<>();
-            handle(controller, leader -> answer.set(leader.request(request)));
+            controller.handle(leader -> answer.set(leader.request(request)));
             runUntil("the request is answered", 10_000, () -> answer.get().isDone());
             if (answer.get().join().waitingFor() == null) {
                 return answer.get().join();
@@ -207,20 +195,20 @@ final class Simulation {
             assertThat(nowMillis - startMillis)
                     .as("simulated time until changes stop")
                     .isLessThan(300_000);
-            long version = state.version();
+            long version = state().version();
             run(100);
-            changedAtMillis = state.version() == version ? changedAtMillis : nowMillis;
+            changedAtMillis = state().version() == version ? changedAtMillis : nowMillis;
         }
         return changedAtMillis - startMillis;
     }
 
     Stream<Assignment> assignments() {
-        return Tables.assignments(state.cluster());
+        return Tables.assignments(state().cluster());
     }
 
     /** Whether every partition is active, and its leader is running and knows it. */
     boolean isServing() {
-        return state.tables().entrySet().stream()
+        return state().tables().entrySet().stream()
                 .allMatch(table -> IntStream.range(
                                 0, table.getValue().assignments().size())
                         .allMatch(partition -> {
@@ -236,29 +224,19 @@ final class Simulation {
                         }));
     }
 
-    private final class Effects implements Controller.Effects {
-        Controller owner;
-
+    private final class Network implements SimulatedController.Surroundings {
         @Override
-        public void propose(byte[] encoded) {
-            after(random.nextLong(2, 8), () -> {
-                if (owner != controller && (controller != null || random.nextBoolean())) {
-                    return;
-                }
-                ControlState next = decode(encoded).applyTo(state);
-                invariants.check(state, next);
-                state = next;
-                changes++;
-                handle(owner, Controller::committed);
-                Ledger.Pending pending = state.ledger().pending();
-                if (pending != null) {
-                    handle(owner, leader -> leader.editStored(pending.requestId(), null));
-                }
-            });
+        public long nowMillis() {
+            return nowMillis;
         }
 
         @Override
-        public void sync(Member member, ControlProtocol.Sync sync) {
+        public void after(long millis, Runnable action) {
+            Simulation.this.after(millis, action);
+        }
+
+        @Override
+        public void sync(Member member, ControlProtocol.Sync sync, SimulatedController.Leader sender) {
             messages++;
             after(random.nextLong(1, 3), () -> {
                 Node node = nodes.get(member.id());
@@ -266,13 +244,11 @@ final class Simulation {
                     boolean refused = node.condition == Condition.KILLED;
                     after(
                             refused ? 1 : TIMING.failureTimeoutMillis(),
-                            () -> handle(owner, leader -> leader.failed(member, refused)));
+                            () -> sender.handle(leader -> leader.failed(member, refused)));
                     return;
                 }
                 if (!sync.changes().isEmpty()) {
-                    node.link.setState(Link.advance(
-                            node.link.state(),
-                            sync.changes().stream().map(Simulation.this::decode).toList()));
+                    controller.apply(sync, node.link);
                     after(10, () -> {
                         if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
                             node.work();
@@ -286,37 +262,13 @@ final class Simulation {
                 node.receivedBytes += size;
                 bytes += size + Records.toBytes(report).length;
                 messages++;
-                after(random.nextLong(1, 3), () -> handle(owner, leader -> leader.answered(member, report)));
+                after(random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
             });
         }
-
-        @Override
-        public boolean isStoreKnownDown() {
-            return false;
-        }
-    }
-
-    private void depose() {
-        if (controller != null) {
-            controller.abandon();
-            controller = null;
-        }
-    }
-
-    private Change decode(byte[] encoded) {
-        return decoded.computeIfAbsent(encoded, Change::decode);
     }
 
     private void toLeader(Consumer<Controller> event) {
-        after(random.nextLong(1, 3), () -> handle(controller, event));
-    }
-
-    private void handle(Controller target, Consumer<Controller> event) {
-        if (target != null && target == controller) {
-            target.advanceTo(nowMillis);
-            event.accept(target);
-            target.act();
-        }
+        after(random.nextLong(1, 3), () -> controller.handle(event));
     }
 
     private void every(long millis, BooleanSupplier repeat) {

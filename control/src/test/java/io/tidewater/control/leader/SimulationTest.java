@@ -42,7 +42,7 @@ class SimulationTest {
 
         assertThat(cluster.isServing()).isTrue();
         assertEven(cluster, cluster.nodes.size());
-        cluster.nodes.values().forEach(node -> assertThat(node.link.state()).isEqualTo(cluster.state));
+        cluster.nodes.values().forEach(node -> assertThat(node.link.state()).isEqualTo(cluster.state()));
     }
 
     @ParameterizedTest(name = "{0} nodes")
@@ -52,7 +52,7 @@ class SimulationTest {
         createTables(cluster, PARTITIONS);
         cluster.settle();
         Map<PartitionId, Long> rates = new HashMap<>();
-        cluster.state.tables().forEach((tableId, table) -> {
+        cluster.state().tables().forEach((tableId, table) -> {
             for (int partition = 0; partition < table.assignments().size(); partition++) {
                 boolean busy = table.assignments().size() == 256
                         && partition < 6 * size
@@ -65,12 +65,12 @@ class SimulationTest {
         for (int period = 0; period < 24; period++) {
             measureAndReport(cluster, rates);
         }
-        long changes = cluster.changes;
+        long changes = cluster.changes();
         long busiestAfter = measureAndReport(cluster, rates);
 
         assertThat(busiestBefore).isGreaterThan(600_000);
         assertThat(busiestAfter).isLessThan(220_000);
-        assertThat(cluster.changes).isEqualTo(changes);
+        assertThat(cluster.changes()).isEqualTo(changes);
         assertThat(cluster.isServing()).isTrue();
         assertEven(cluster, size);
     }
@@ -81,7 +81,7 @@ class SimulationTest {
         for (Simulation.Node node : cluster.nodes.values()) {
             Map<PartitionId, Long> led = new HashMap<>(rates);
             led.keySet()
-                    .removeIf(id -> !cluster.state
+                    .removeIf(id -> !cluster.state()
                             .tables()
                             .get(id.tableId())
                             .leader(id.partition())
@@ -98,7 +98,7 @@ class SimulationTest {
     void aSeedReplaysExactly() {
         Simulation first = runRandomFaults(3);
         Simulation second = runRandomFaults(3);
-        assertThat(second.state).isEqualTo(first.state);
+        assertThat(second.state()).isEqualTo(first.state());
         assertThat(second.messages).isEqualTo(first.messages);
     }
 
@@ -129,7 +129,7 @@ class SimulationTest {
         cluster.runUntil(
                 "it is found down",
                 2_300,
-                () -> cluster.state.members().get("n7").state() == Member.State.DOWN);
+                () -> cluster.state().members().get("n7").state() == Member.State.DOWN);
         meter.print("pause");
         cluster.nodes.get("n7").condition = Simulation.Condition.RUNNING;
 
@@ -178,7 +178,7 @@ class SimulationTest {
 
         cluster.nodes.get("n0").cutFrom.addAll(List.of("n1", "n2"));
         cluster.settle();
-        assertThat(Tables.leaderCounts(cluster.state.cluster())).containsOnlyKeys("n1", "n2");
+        assertThat(Tables.leaderCounts(cluster.state().cluster())).containsOnlyKeys("n1", "n2");
 
         cluster.nodes.get("n0").cutFrom.clear();
         cluster.settle();
@@ -190,12 +190,12 @@ class SimulationTest {
         Simulation cluster = new Simulation(1, 3, 0);
         createTables(cluster, 30);
         cluster.settle();
-        ControlState before = cluster.state;
+        ControlState before = cluster.state();
 
         cluster.nodes.get("n0").cutFrom.add("n1");
         cluster.run(5_000);
 
-        assertThat(cluster.state).isEqualTo(before);
+        assertThat(cluster.state()).isEqualTo(before);
     }
 
     @Test
@@ -209,7 +209,7 @@ class SimulationTest {
             cluster.run(1_000);
             cluster.start("n2", "");
             cluster.run(5_500);
-            assertThat(Tables.leaderCounts(cluster.state.cluster()).containsKey("n2"))
+            assertThat(Tables.leaderCounts(cluster.state().cluster()).containsKey("n2"))
                     .isEqualTo(round == 0);
         }
         cluster.run(60_000);
@@ -250,7 +250,7 @@ class SimulationTest {
         assertThat(assignment.get().epoch()).isEqualTo(2);
         assertThat(assignment.get().leaderRunId()).isEqualTo(leader.member.runId());
 
-        int ceiling = cluster.state.ledger().epochCeiling();
+        int ceiling = cluster.state().ledger().epochCeiling();
         for (int i = 0; i < ceiling + 10; i++) {
             leader.link.requestEpochs(
                     Map.of(new PartitionId(1, 0), assignment.get().epoch()));
@@ -258,7 +258,7 @@ class SimulationTest {
             cluster.run(30);
         }
         assertThat(assignment.get().epoch()).isEqualTo(ceiling);
-        assertThat(ClusterRecord.of(cluster.state).epochCeiling()).isGreaterThan(ceiling + 1_000);
+        assertThat(ClusterRecord.of(cluster.state()).epochCeiling()).isGreaterThan(ceiling + 1_000);
     }
 
     private static Simulation runRandomFaults(long seed) {
@@ -312,7 +312,7 @@ class SimulationTest {
     }
 
     private static void assertEven(Simulation cluster, int size) {
-        cluster.state.tables().values().forEach(table -> {
+        cluster.state().tables().values().forEach(table -> {
             Map<String, Long> led = table.assignments().stream()
                     .collect(Collectors.groupingBy(Assignment::leader, Collectors.counting()));
             int partitions = table.assignments().size();
@@ -347,13 +347,13 @@ class SimulationTest {
         Meter(Simulation cluster, int size) {
             this.cluster = cluster;
             this.size = size;
-            if (!cluster.state.tables().isEmpty()) {
+            if (!cluster.state().tables().isEmpty()) {
                 last = totals();
             }
         }
 
         long changes() {
-            return cluster.changes - last[1];
+            return cluster.changes() - last[1];
         }
 
         long messages() {
@@ -382,7 +382,7 @@ class SimulationTest {
             long news = cluster.nodes.values().stream()
                     .mapToLong(node -> node.receivedBytes)
                     .sum();
-            return new long[] {cluster.nowMillis, cluster.changes, cluster.messages, cluster.bytes, news};
+            return new long[] {cluster.nowMillis, cluster.changes(), cluster.messages, cluster.bytes, news};
         }
     }
 }

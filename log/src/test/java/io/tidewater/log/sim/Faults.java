@@ -1,6 +1,5 @@
 package io.tidewater.log.sim;
 
-import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,22 +8,22 @@ import java.util.List;
  * Draws faults, from a mix that differs with each seed. Any number of nodes may crash or lose power, but only one disk is
  * lost at a time, since that is what "replicated" promises to survive.
  */
-final class Faults {
+public final class Faults {
     private final World world;
     private final Scheduler scheduler;
-    private final ModelController controller;
-    private final ModelLake lake;
+    private final ControlPlane controller;
+    private final Lake lake;
     private final List<Runnable> mix = new ArrayList<>();
     private SimNode damaged;
     private boolean writtenOff;
     private boolean active = true;
 
     /** With {@code plannedOnly}, nothing fails, and leaders and replicas just move. */
-    Faults(World world, ModelController controller, ModelLake lake, boolean plannedOnly) {
+    public Faults(World world, boolean plannedOnly) {
         this.world = world;
         this.scheduler = world.scheduler;
-        this.controller = controller;
-        this.lake = lake;
+        this.controller = world.control;
+        this.lake = world.lake;
         mix.addAll(List.of(this::moveLeader, this::moveReplica));
         List<Runnable> failures = List.of(
                 this::crash,
@@ -61,27 +60,16 @@ final class Faults {
     }
 
     /** Faults under way end by themselves within a few seconds. */
-    void stop() {
+    public void stop() {
         active = false;
     }
 
     private void moveLeader() {
-        int partition = anyPartition();
-        if (controller.hasQuorum) {
-            controller.elect(
-                    partition, scheduler.oneOf(controller.assignment(partition).replicas()));
-        }
+        controller.moveLeader(anyPartition());
     }
 
     private void moveReplica() {
-        int partition = anyPartition();
-        Assignment old = controller.assignment(partition);
-        List<String> replicas = new ArrayList<>(old.activeReplicas().isEmpty() ? old.replicas() : old.activeReplicas());
-        String added = anyNode().id();
-        if (controller.hasQuorum && !replicas.contains(added)) {
-            replicas.set(scheduler.between(0, replicas.size() - 1), added);
-            controller.reassign(partition, scheduler.oneOf(replicas), replicas);
-        }
+        controller.moveReplica(anyPartition());
     }
 
     private void crash() {
@@ -118,8 +106,8 @@ final class Faults {
             case 1 -> node.disk.corrupt();
             default -> node.disk.wipe();
         }
-        if (how == 3 && controller.hasQuorum) {
-            controller.declareGone(node.id());
+        if (how == 3 && controller.hasQuorum()) {
+            controller.declareGone(node);
         }
     }
 
@@ -144,18 +132,15 @@ final class Faults {
             world.isolate(cast.get(0));
         }
         hideFromSuccessor(cast.get(0), cast.get(1));
-        if (controller.hasQuorum) {
-            controller.declareDown(cast.get(0).id());
-            controller.elect(partition, cast.get(1).id());
+        if (controller.hasQuorum()) {
+            controller.replaceLeader(partition, cast.get(1));
         }
     }
 
     /** Leaves recent rows on just two nodes, then takes the disk or the power of one. */
     private void starveFollower() {
         int partition = anyPartition();
-        world.network.cut(
-                world.leader(partition),
-                world.node(scheduler.oneOf(controller.assignment(partition).replicas())));
+        world.network.cut(world.leader(partition), world.node(scheduler.oneOf(replicas(partition))));
         scheduler.after(scheduler.between(50, 900), () -> {
             if (active) {
                 scheduler
@@ -170,12 +155,11 @@ final class Faults {
     private void restartJustAfterFence() {
         int partition = anyPartition();
         List<SimNode> cast = cast(partition);
-        if (!controller.hasQuorum) {
+        if (!controller.hasQuorum()) {
             return;
         }
         hideFromSuccessor(cast.get(0), cast.get(1));
-        controller.declareDown(cast.get(0).id());
-        controller.elect(partition, cast.get(1).id());
+        controller.replaceLeader(partition, cast.get(1));
         scheduler.after(scheduler.between(2, 14), () -> {
             world.network.cut(cast.get(1), cast.get(2));
             cast.get(2).kill();
@@ -190,16 +174,16 @@ final class Faults {
         world.network.cut(leader, cast.get(1));
         scheduler.after(scheduler.between(500, 900), () -> {
             later(world.network::heal);
-            if (mayLoseDisk() && controller.hasQuorum) {
+            if (mayLoseDisk() && controller.hasQuorum()) {
                 damaged = leader;
                 writtenOff = true;
                 world.isolate(leader);
-                controller.unreachable.add(leader.id());
+                controller.setReachable(leader, false);
                 cast.get(2).kill();
                 cast.get(2).start();
-                controller.declareGone(leader.id());
+                controller.declareGone(leader);
                 scheduler.after(scheduler.between(500, 1_500), () -> {
-                    controller.unreachable.remove(leader.id());
+                    controller.setReachable(leader, true);
                     restart(leader, true);
                     leader.disk.wipe();
                     writtenOff = false;
@@ -211,7 +195,7 @@ final class Faults {
     /** Recent rows are on two nodes. One loses its disk, and the other crashes while it copies them back. */
     private void crashLeaderDuringCatchUp() {
         List<SimNode> cast = cast(anyPartition());
-        lake.down = true;
+        lake.setDown(true);
         world.network.cut(cast.get(0), cast.get(2));
         scheduler.after(scheduler.between(300, 800), () -> {
             if (mayLoseDisk()) {
@@ -222,7 +206,7 @@ final class Faults {
                 scheduler.after(scheduler.between(0, 140), () -> restart(cast.get(0), true));
             }
             later(world.network::heal);
-            later(() -> lake.down = false);
+            later(() -> lake.setDown(false));
         });
     }
 
@@ -236,26 +220,34 @@ final class Faults {
 
     private void hideFromSuccessor(SimNode leader, SimNode successor) {
         world.network.cut(leader, successor);
-        controller.unreachable.add(leader.id());
+        controller.setReachable(leader, false);
         later(() -> {
             world.network.heal();
-            controller.unreachable.remove(leader.id());
+            controller.setReachable(leader, true);
         });
     }
 
     /** The partition's leader, and then its other replicas in any order. */
     private List<SimNode> cast(int partition) {
-        List<SimNode> cast = new ArrayList<>(controller.assignment(partition).replicas().stream()
-                .map(world::node)
-                .toList());
+        List<SimNode> cast =
+                new ArrayList<>(replicas(partition).stream().map(world::node).toList());
         Collections.shuffle(cast, scheduler.random());
         cast.remove(world.leader(partition));
         cast.addFirst(world.leader(partition));
         return cast;
     }
 
+    private List<String> replicas(int partition) {
+        return controller
+                .state()
+                .table(World.TABLE)
+                .assignments()
+                .get(partition)
+                .replicas();
+    }
+
     private boolean mayLoseDisk() {
-        return damaged == null || (damaged.isCaughtUp() && !writtenOff);
+        return damaged == null || (damaged.isCaughtUp() && !writtenOff && !controller.mayYetWriteOff());
     }
 
     private void garbleNetwork() {
@@ -264,18 +256,18 @@ final class Faults {
     }
 
     private void delayNews() {
-        controller.maxNewsMillis = scheduler.between(50, 1_000);
-        later(() -> controller.maxNewsMillis = 5);
+        controller.setMaxNewsMillis(scheduler.between(50, 1_000));
+        later(() -> controller.setMaxNewsMillis(5));
     }
 
     private void loseController() {
-        controller.hasQuorum = false;
-        later(() -> controller.hasQuorum = true);
+        controller.setQuorum(false);
+        later(() -> controller.setQuorum(true));
     }
 
     private void loseStore() {
-        lake.down = true;
-        later(() -> lake.down = false);
+        lake.setDown(true);
+        later(() -> lake.setDown(false));
     }
 
     private void slowDisk() {

@@ -7,6 +7,8 @@ import java.util.List;
 public interface Lake {
     boolean isDown();
 
+    void setDown(boolean down);
+
     int unmergedFiles(long tableId);
 
     /** By partition, what has been committed so far. */

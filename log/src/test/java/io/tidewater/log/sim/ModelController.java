@@ -25,7 +25,7 @@ public final class ModelController implements ControlPlane {
     public boolean hasQuorum = true;
 
     public boolean failsOver = true;
-    public int maxNewsMillis = 5;
+    private int maxNewsMillis = 5;
 
     /** Nodes that it cannot hear or tell. */
     public final Set<String> unreachable = new HashSet<>();
@@ -100,10 +100,67 @@ public final class ModelController implements ControlPlane {
         }
     }
 
-    public void declareGone(String nodeId) {
-        setState(nodeId, Member.State.GONE);
+    @Override
+    public void declareGone(SimNode node) {
+        setState(node.id(), Member.State.GONE);
         replaceStaleLeaders();
     }
+
+    @Override
+    public boolean mayYetWriteOff() {
+        return false;
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return hasQuorum;
+    }
+
+    @Override
+    public void setQuorum(boolean present) {
+        hasQuorum = present;
+    }
+
+    @Override
+    public void setReachable(SimNode node, boolean reachable) {
+        if (reachable) {
+            unreachable.remove(node.id());
+        } else {
+            unreachable.add(node.id());
+        }
+    }
+
+    @Override
+    public void setMaxNewsMillis(int millis) {
+        maxNewsMillis = millis;
+    }
+
+    @Override
+    public void moveLeader(int partition) {
+        if (hasQuorum) {
+            elect(partition, scheduler.oneOf(assignment(partition).replicas()));
+        }
+    }
+
+    @Override
+    public void moveReplica(int partition) {
+        Assignment old = assignment(partition);
+        List<String> replicas = new ArrayList<>(old.activeReplicas().isEmpty() ? old.replicas() : old.activeReplicas());
+        String added = scheduler.oneOf(world.nodes).id();
+        if (hasQuorum && !replicas.contains(added)) {
+            replicas.set(scheduler.between(0, replicas.size() - 1), added);
+            reassign(partition, scheduler.oneOf(replicas), replicas);
+        }
+    }
+
+    @Override
+    public void replaceLeader(int partition, SimNode successor) {
+        declareDown(assignment(partition).leader());
+        elect(partition, successor.id());
+    }
+
+    @Override
+    public void reportCaughtUp(SimNode reporter, boolean caughtUp) {}
 
     @Override
     public void register(SimNode node) {

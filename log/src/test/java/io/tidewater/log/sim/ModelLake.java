@@ -39,6 +39,11 @@ public final class ModelLake implements Lake {
     }
 
     @Override
+    public void setDown(boolean value) {
+        down = value;
+    }
+
+    @Override
     public int unmergedFiles(long tableId) {
         return unmergedFiles;
     }

@@ -17,6 +17,7 @@ import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +39,15 @@ public final class Promises {
         OVERLOAD_IS_REFUSED,
         PROGRESS_RESUMES;
 
-        void require(boolean holds, Supplier<String> otherwise) {
+        public void require(boolean holds, Supplier<String> otherwise) {
             if (!holds) {
                 throw new AssertionError(this + ": " + otherwise.get());
             }
         }
     }
+
+    /** What a client was told of a write. */
+    public record Receipt(Write write, WriteAck ack) {}
 
     private static final long VALUES_PER_WRITE = 1 << 20;
 
@@ -62,6 +66,7 @@ public final class Promises {
 
     private final World world;
     private final List<Write> writes = new ArrayList<>();
+    private final List<Receipt> receipts = new ArrayList<>();
     private final List<History> histories = new ArrayList<>();
     private final Map<SimNode, Cursor> cursors = new HashMap<>();
 
@@ -80,6 +85,16 @@ public final class Promises {
     /** The highest position that any node has shown as replicated. */
     public long replicated(int partition) {
         return histories.get(partition).through;
+    }
+
+    /** By the position of its last row, every write that any node has shown as replicated. */
+    public NavigableMap<Long, Write> history(int partition) {
+        return Collections.unmodifiableNavigableMap(histories.get(partition).byPosition);
+    }
+
+    /** Oldest first. */
+    public List<Receipt> receipts() {
+        return Collections.unmodifiableList(receipts);
     }
 
     /** All disks are lost, so only what is durable is still promised. */
@@ -167,6 +182,7 @@ public final class Promises {
     }
 
     public void acknowledged(Write write, Level asked, WriteAck ack) {
+        receipts.add(new Receipt(write, ack));
         Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
                 ack.level().reaches(asked), () -> write + " got only " + ack.level());
         if (ack.level() != Level.ACCEPTED) {

@@ -95,7 +95,7 @@ class RecoveryTest {
         scene.node(1).disk.wipe();
         scene.node(1).start();
         scene.lake.down = true;
-        scene.controller.declareGone("n0");
+        scene.controller.declareGone(scene.node(0));
 
         assertThat(scene.scheduler.runUntil(() -> scene.isServed(0), 5_000)).isFalse();
         scene.lake.down = false;

@@ -17,6 +17,7 @@ import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Carries clients' requests to nodes. Every request gets one reply: the node's answer, or a timeout of unknown outcome. */
 public final class Requests {
@@ -66,8 +67,14 @@ public final class Requests {
     }
 
     public void await(SimNode node, int partition, long position, Listener<Void> listener) {
+
         Token.Mark mark = new Token.Mark(TABLE, partition, position);
         send(node, (log, call) -> log.await(mark, Level.REPLICATED, call), listener);
+    }
+
+    /** Asks a question that the node answers at once. */
+    public <T> void ask(SimNode node, Function<LogNode, T> question, Listener<T> listener) {
+        send(node, (log, call) -> call.answer().complete(question.apply(log)), listener);
     }
 
     private <T> void send(SimNode node, BiConsumer<LogNode, Call<T>> request, Listener<T> listener) {

@@ -35,6 +35,10 @@ public final class SimNetwork {
         cuts.clear();
     }
 
+    public boolean isCut(SimNode from, SimNode to) {
+        return cuts.contains(List.of(from, to));
+    }
+
     public long sentMessages() {
         return sentMessages;
     }

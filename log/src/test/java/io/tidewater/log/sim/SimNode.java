@@ -189,6 +189,7 @@ public final class SimNode {
         @Override
         public void reportCaughtUp(boolean value) {
             caughtUp = value;
+            world.control.reportCaughtUp(SimNode.this, value);
         }
 
         @Override

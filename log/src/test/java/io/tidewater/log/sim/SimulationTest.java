@@ -2,23 +2,20 @@ package io.tidewater.log.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-    /** {@code -Dsim.first} and {@code -Dsim.seeds} choose other seeds. */
     @Test
     void keepsThePromisesUnderRandomFaults() {
-        long first = Long.getLong("sim.first", 1);
-        LongStream.range(first, first + Long.getLong("sim.seeds", 300))
-                .parallel()
-                .forEach(Simulation::run);
+        Simulation.SEEDS.runFromProperties(300);
     }
 
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
-            assertThat(Simulation.run(seed)).isEqualTo(Simulation.run(seed)).isNotEqualTo(Simulation.run(seed + 5));
+            assertThat(Simulation.SEEDS.run(seed))
+                    .isEqualTo(Simulation.SEEDS.run(seed))
+                    .isNotEqualTo(Simulation.SEEDS.run(seed + 5));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.log.sim;
 
+import io.tidewater.core.Position;
 import io.tidewater.log.protocol.Limits;
 import java.util.List;
 import java.util.function.Function;
@@ -36,6 +37,24 @@ public final class World {
         this.promises = new Promises(this);
         this.control = control.apply(this);
         this.lake = lake.apply(this);
+    }
+
+    /** Draws the limits, and the numbers of nodes and partitions. */
+    public static World random(
+            Scheduler scheduler, int maxPartitions, Function<World, ControlPlane> control, Function<World, Lake> lake) {
+        Limits limits = new Limits(
+                scheduler.oneOf(List.of(32L << 10, 1L << 20)),
+                100_000,
+                100,
+                scheduler.oneOf(List.of(8L << 10, 1L << 20)),
+                scheduler.oneOf(List.of(0L, 16L << 10)),
+                1 << 20,
+                scheduler.oneOf(List.of(1 << 10, 8 << 10)),
+                100,
+                scheduler.oneOf(List.of(64, 256 << 10)),
+                scheduler.oneOf(List.of(2_000L, Position.ROLLOVER_INDEX)));
+        return new World(
+                scheduler, scheduler.between(3, 5), scheduler.between(1, maxPartitions), limits, control, lake);
     }
 
     public SimNode node(String id) {

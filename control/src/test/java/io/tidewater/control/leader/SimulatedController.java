@@ -1,0 +1,148 @@
+package io.tidewater.control.leader;
+
+import io.tidewater.control.link.Link;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.spi.cluster.Member;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One production {@link Controller} after another, with the {@link Invariants} checked after every change. Raft is reduced
+ * to what it guarantees: a proposal commits a little later, or may or may not if its leader is deposed. The store takes
+ * every edit at once.
+ */
+public final class SimulatedController {
+    /** Runs an event on one leadership, unless that is over. */
+    public interface Leader {
+        void handle(Consumer<Controller> event);
+    }
+
+    /** The clock and the network. */
+    public interface Surroundings {
+        long nowMillis();
+
+        void after(long millis, Runnable action);
+
+        /** It must end in {@link Controller#answered} or {@link Controller#failed} on the sender. */
+        void sync(Member member, ControlProtocol.Sync sync, Leader sender);
+    }
+
+    private final RandomGenerator random;
+    private final Timing timing;
+    private final Surroundings world;
+    private final IdentityHashMap<byte[], Change> decoded = new IdentityHashMap<>();
+    private final Invariants invariants = new Invariants();
+    private ControlState state = ControlState.EMPTY;
+    private long changes;
+    private Controller controller;
+
+    public SimulatedController(RandomGenerator random, Timing timing, Surroundings world) {
+        this.random = random;
+        this.timing = timing;
+        this.world = world;
+    }
+
+    /** What has been committed. */
+    public ControlState state() {
+        return state;
+    }
+
+    public long changes() {
+        return changes;
+    }
+
+    public boolean hasLeader() {
+        return controller != null;
+    }
+
+    /** Deposes the leader. The next has only the replicated state. */
+    public void elect(long afterMillis) {
+        depose();
+        world.after(afterMillis, () -> {
+            depose();
+            Effects effects = new Effects();
+            controller = new Controller(state, List.of("n0", "n1", "n2"), timing, false, effects, world.nowMillis());
+            effects.owner = controller;
+        });
+    }
+
+    public void depose() {
+        if (controller != null) {
+            controller.abandon();
+            controller = null;
+        }
+    }
+
+    /** Starts the first incarnation if the nodes allow that by now, and says whether they did. */
+    public boolean tryFounding() {
+        boolean allowed = controller != null && controller.prepareFounding(ClusterRecord.NONE) == 1;
+        if (allowed) {
+            handle(leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
+        }
+        return allowed;
+    }
+
+    /** Runs an event on the present leader. Without one, it is lost. */
+    public void handle(Consumer<Controller> event) {
+        handle(controller, event);
+    }
+
+    /** Gives a node's link the news in a sync. */
+    public void apply(ControlProtocol.Sync sync, Link link) {
+        link.setState(Link.advance(
+                link.state(), sync.changes().stream().map(this::decode).toList()));
+    }
+
+    private void handle(Controller target, Consumer<Controller> event) {
+        if (target != null && target == controller) {
+            target.advanceTo(world.nowMillis());
+            event.accept(target);
+            target.act();
+        }
+    }
+
+    private Change decode(byte[] encoded) {
+        return decoded.computeIfAbsent(encoded, Change::decode);
+    }
+
+    private final class Effects implements Controller.Effects {
+        Controller owner;
+
+        @Override
+        public void propose(byte[] encoded) {
+            world.after(random.nextLong(2, 8), () -> {
+                if (owner != controller
+                        && (controller != null
+                                || random.nextBoolean()
+                                || decode(encoded).baseVersion() != state.version())) {
+                    return;
+                }
+                ControlState next = decode(encoded).applyTo(state);
+                invariants.check(state, next);
+                state = next;
+                changes++;
+                handle(owner, Controller::committed);
+                Ledger.Pending pending = state.ledger().pending();
+                if (pending != null) {
+                    handle(owner, leader -> leader.editStored(pending.requestId(), null));
+                }
+            });
+        }
+
+        @Override
+        public void sync(Member member, ControlProtocol.Sync sync) {
+            world.sync(member, sync, event -> handle(owner, event));
+        }
+
+        @Override
+        public boolean isStoreKnownDown() {
+            return false;
+        }
+    }
+}

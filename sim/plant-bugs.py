@@ -1,0 +1,131 @@
+#!/usr/bin/env python3
+"""Shows that the simulation notices a broken protocol: plants one bug at a time in a copy of the sources, and runs it.
+
+From the repository's root, with JAVA_HOME set to a JDK 25:  sim/plant-bugs.py [SEEDS] [BUG...]
+With 0 seeds it only checks that each bug still fits the sources.
+"""
+
+import os
+import re
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+# name: (class, the code as it is, the code with the bug). White space does not matter.
+LOG_BUGS = {
+    "commit-without-quorum": ("Leadership", "byQuorum(syncedHere, Feed::synced)", "syncedHere"),
+    "acknowledge-before-fsync": ("Upstream", "unsynced.getFirst().walEnd() <= local.wal().synced()", "true"),
+    "leader-counts-unsynced": ("Leadership", "replica.syncedNumber()", "replica.lastNumber()"),
+    "restarted-replica-counts": ("Partition", "replica.summary(), counts, leases", "replica.summary(), true, leases"),
+    "counts-before-catching-up": ("Upstream", "number >= partition.catchUpTarget", "true"),
+    "restart-forgets-fence": ("Partitions", "table.assignments.get(number).epoch(), inherited", "0, inherited"),
+    "restarted-leader-keeps-epoch": ("LogNode", "&& assignment.leaderRunId() == local.runId()", ""),
+    "longest-log-wins": ("LogSummary", "Position.epoch(summary.last().position())", "0"),
+    "fence-without-quorum": ("Recovery", "> active.size() / 2", "> 0"),
+    "serve-before-start-record": ("Leadership", "syncedByQuorum < startRecord ||", ""),
+    "serve-before-activation": ("Leadership", "return assignment.isActive();", "return true;"),
+    "no-wait-for-old-leases": ("Leadership", "|| local.now() < notBeforeMillis", ""),
+    "restart-forgets-lease": ("Partitions", "local.now() + Timing.LEASE_GRANTED_MILLIS", "0"),
+    "lease-runs-from-answer": ("Link", "pong.sentMillis() + Timing.LEASE", "local.now() + Timing.LEASE"),
+    "lease-outlives-fence": ("Partition", "leader.endSession();", ""),
+    "watermark-without-lease": ("LogNode", "&& leadership.leaseUntilMillis() > now", ""),
+    "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
+    "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),
+    "status-answers-early": ("Sequencer", "writer.lastRecord, call, written", "0, call, written"),
+    "lost-token-passes": ("Sequencer", "replica.survived(position)", "true"),
+    "trim-before-snapshot-is-synced": ("Trimmer", "wal.synced() < releasedAt", "false"),
+    "recycle-under-a-pin": ("FilePool", "segment.isPinned()", "false"),
+    "checksum-without-segment": ("Segment", "^ header.number() ^ header.salt()", ""),
+    "trust-pages-after-failed-fsync": (
+        "Wal",
+        "ByteBuffer.allocate(Segment.ENTRY_HEADER_BYTES)",
+        "ByteBuffer.allocate(0)",
+    ),
+    "no-admission": ("Admission", "own > allowed || followers > allowed", "false"),
+}
+CONTROLLER_BUGS = {
+    "restarted-run-holds-its-epoch": ("Nodes", "XX", "WRONG1"),
+    "no-failover-while-down": ("Failover", "if (successors.isEmpty())", "if (true)"),
+    "acts-before-it-is-registered": ("Link", "member != null && member.runId() == runId &&", "member != null &&"),
+    "activates-any-epoch": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
+    "started-epochs-go-unreported": ("Link", "group(started)", "List.of()"),
+}
+COMMITTER_BUGS = {
+    "commits-overlaps": (
+        "CommitPlan",
+        "!span.from().equals(new LogMark(recordNumbers[span.partition()], boundary[span.partition()]))",
+        "span.to().recordNumber() <= recordNumbers[span.partition()]",
+    ),
+    "commit-drops-producer-state": ("CommitPlan", "deltas.add(append.state());", ""),
+    "merge-counts-twice": ("CommitPlan", "|| !layout.remove(replace.inputs())", "|| (!layout.remove(replace.inputs()) && false)"),
+    "commits-a-condemned-file": ("CommitPlan", "Keys.version(key) < condemnedBelow", "false"),
+    "lost-seal-is-not-made-again": ("SealQueue", "seals.getFirst().answeredVersion > root.version()", "true"),
+    "collector-ignores-pins": ("Garbage", "Stream.concat(at.kept().stream(), inUse.stream())", "at.kept().stream()"),
+}
+PLANNER_BUGS = {
+    "files-are-not-filtered": ("ReadPlanner", "cold.equals(durable) ? null : cold", "null"),
+    "both-tiers-are-read": ("ReadPlanner", "new Split(cold, hot,", "new Split(cold, unread,"),
+    "skips-files-that-are-wanted": ("ReadPlanner", "= cold.after(range)", "= cold.through(range)"),
+    "partial-cover-counts-as-whole": ("Tiling", "unread = unread.minus(ranges);", "unread = PositionRanges.EMPTY;"),
+}
+
+# The log's own simulation is quicker, and its controller more hostile than the real one.
+LOG_SIMULATION = "io.tidewater.log.sim.Simulation"
+CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
+BUGS = {
+    name: (module, simulation, *bug)
+    for module, simulation, bugs in [
+        ("log", LOG_SIMULATION, LOG_BUGS),
+        ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
+        ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
+        ("query", CLUSTER_SIMULATION, PLANNER_BUGS),
+    ]
+    for name, bug in bugs.items()
+}
+
+JAVA = Path(os.environ["JAVA_HOME"], "bin")
+
+
+def class_path():
+    command = "./mvnw -q -B -Dquick -pl sim -am package -Dtest=ClusterSimulationTest -Dsim.seeds=1"
+    subprocess.run(command.split(), check=True)
+    report = next(Path("sim/target/surefire-reports").glob("TEST-*SimulationTest.xml")).read_text()
+    return re.search(r'name="surefire.test.class.path" value="([^"]*)"', report).group(1)
+
+
+def with_bug(name):
+    module, _, class_name, right, wrong = BUGS[name]
+    source = next(Path(module, "src/main").rglob(class_name + ".java"))
+    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", right)))
+    text, found = re.subn(pattern, lambda _: wrong, source.read_text())
+    if found != 1:
+        sys.exit(f"{name}: {source} has {found} places with '{right}'")
+    return text
+
+
+def is_caught(name, text, libraries, seeds):
+    _, simulation, class_name, _, _ = BUGS[name]
+    with tempfile.TemporaryDirectory() as folder:
+        source = Path(folder, class_name + ".java")
+        source.write_text(text)
+        subprocess.run([JAVA / "javac", "-proc:none", "-cp", libraries, source, "-d", folder], check=True)
+        command = [JAVA / "java", "-cp", f"{folder}:{libraries}", simulation, "1", seeds]
+        run = subprocess.run(command, capture_output=True, text=True)
+    verdict = (run.stdout or run.stderr).splitlines()[0]
+    print(f"{name:32} {verdict[:150]}", flush=True)
+    return verdict.startswith("seed ")
+
+
+def main():
+    seeds = sys.argv[1] if len(sys.argv) > 1 else "5000"
+    planted = {name: with_bug(name) for name in sys.argv[2:] or BUGS}
+    if seeds == "0":
+        return
+    libraries = class_path()
+    caught = [is_caught(name, text, libraries, seeds) for name, text in planted.items()]
+    print(f"{sum(caught)} of {len(caught)} caught")
+    sys.exit(0 if all(caught) else 1)
+
+
+main()

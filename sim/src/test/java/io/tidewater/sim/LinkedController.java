@@ -1,0 +1,288 @@
+package io.tidewater.sim;
+
+import static io.tidewater.log.sim.World.TABLE;
+
+import io.tidewater.control.leader.Controller;
+import io.tidewater.control.leader.SimulatedController;
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.link.Link;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.Command;
+import io.tidewater.core.PartitionId;
+import io.tidewater.log.Batches;
+import io.tidewater.log.sim.Calm;
+import io.tidewater.log.sim.ControlPlane;
+import io.tidewater.log.sim.Scheduler;
+import io.tidewater.log.sim.SimNode;
+import io.tidewater.log.sim.World;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** The production controller, and a production {@link Link} between it and each run of a node's log. */
+final class LinkedController implements ControlPlane, SimulatedController.Surroundings {
+    private static final long FAILURE_TIMEOUT_MILLIS = 1_000;
+    private static final long FORGOTTEN_MILLIS = 3_000;
+
+    private static final class Run {
+        final SimNode node;
+        final Member member;
+        final Link link;
+        ClusterState published = ClusterState.UNKNOWN;
+        long syncedAtMillis;
+        boolean nudged;
+
+        Run(SimNode node) {
+            this.node = node;
+            Set<Member.Role> roles = Set.of(Member.Role.INGEST, Member.Role.QUERY);
+            member = new Member(
+                    node.id(),
+                    node.runId(),
+                    node.id() + ":7402",
+                    node.id() + ":7401",
+                    "",
+                    roles,
+                    Member.State.UP,
+                    false);
+            link = new Link(node.id(), node.runId());
+        }
+
+        boolean isOver() {
+            return node.runId() != member.runId();
+        }
+    }
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final SimulatedController controller;
+    private final Map<SimNode, Run> runs = new HashMap<>();
+    private final Set<SimNode> unreachable = new HashSet<>();
+    private int maxNewsMillis = 5;
+    private int openWriteOffs;
+
+    LinkedController(World world) {
+        this.world = world;
+        this.scheduler = world.scheduler;
+        // Short enough for replicas to be replaced, and leaders to move home, while the faults go on.
+        Timing timing = new Timing(
+                FAILURE_TIMEOUT_MILLIS,
+                scheduler.oneOf(List.of(500L, 20_000L)),
+                scheduler.oneOf(List.of(200L, 1_000L)));
+        controller = new SimulatedController(scheduler.random(), timing, this);
+        controller.elect(0);
+        scheduler.every((int) Controller.TICK_MILLIS, (int) Controller.TICK_MILLIS, () -> controller.handle(_ -> {}));
+    }
+
+    /** Starts the first incarnation, and creates the table. */
+    void found(Calm calm) {
+        calm.expect("the cluster is founded", controller::tryFounding);
+        calm.expect("every node registers", () -> state().members().size() == world.nodes.size());
+        request(new Command.CreateTable(Batches.table(TABLE, world.partitions)), () -> true, () -> {});
+        calm.expect("the table is created", () -> state().tables().containsKey(TABLE));
+    }
+
+    /** What a node has heard, or null if it is down or knows no table. */
+    ClusterState stateOn(SimNode node) {
+        Run run = runs.get(node);
+        return run.isOver() || run.published.tables().isEmpty() ? null : run.published;
+    }
+
+    @Override
+    public ClusterState state() {
+        return controller.state().cluster();
+    }
+
+    @Override
+    public void register(SimNode node) {
+        Run run = new Run(node);
+        runs.put(node, run);
+        keepRegistered(run);
+    }
+
+    @Override
+    public void suspect(SimNode reporter, String nodeId) {
+        tell(reporter, link -> link.suspect(nodeId, reporter.clockMillis()));
+    }
+
+    @Override
+    public void activate(SimNode reporter, Map<PartitionId, Integer> epochs) {
+        tell(reporter, link -> {
+            link.activate(epochs);
+            return !epochs.isEmpty();
+        });
+    }
+
+    @Override
+    public void requestEpochs(SimNode reporter, Map<PartitionId, Integer> epochs) {
+        tell(reporter, link -> {
+            link.requestEpochs(epochs);
+            return !epochs.isEmpty();
+        });
+    }
+
+    @Override
+    public void reportCaughtUp(SimNode reporter, boolean caughtUp) {
+        tell(reporter, link -> link.setCaughtUp(caughtUp));
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return controller.hasLeader();
+    }
+
+    @Override
+    public void setQuorum(boolean present) {
+        if (present) {
+            controller.elect(scheduler.between(0, 300));
+        } else {
+            controller.depose();
+        }
+    }
+
+    @Override
+    public void setReachable(SimNode node, boolean reachable) {
+        if (reachable) {
+            unreachable.remove(node);
+        } else {
+            unreachable.add(node);
+        }
+    }
+
+    @Override
+    public void setMaxNewsMillis(int millis) {
+        maxNewsMillis = millis;
+    }
+
+    /** Its leader reports itself impaired for a while. */
+    @Override
+    public void moveLeader(int partition) {
+        SimNode leader = world.leader(partition);
+        tell(leader, link -> link.setImpaired(true));
+        scheduler.after(scheduler.between(50, 1_500), () -> tell(leader, link -> link.setImpaired(false)));
+    }
+
+    /** An operator drains its leader for a while. */
+    @Override
+    public void moveReplica(int partition) {
+        String nodeId = world.leader(partition).id();
+        request(
+                new Command.Drain(nodeId, true),
+                () -> true,
+                () -> scheduler.after(
+                        scheduler.between(500, 3_000),
+                        () -> request(new Command.Drain(nodeId, false), () -> true, () -> {})));
+    }
+
+    @Override
+    public void replaceLeader(int partition, SimNode successor) {
+        suspect(successor, world.leader(partition).id());
+    }
+
+    @Override
+    public void declareGone(SimNode node) {
+        long runId = node.runId();
+        openWriteOffs++;
+        request(new Command.DeclareGone(node.id()), () -> node.runId() == runId, () -> openWriteOffs--);
+    }
+
+    @Override
+    public boolean mayYetWriteOff() {
+        return openWriteOffs > 0
+                || state().members().values().stream().anyMatch(member -> member.state() == Member.State.GONE);
+    }
+
+    @Override
+    public long nowMillis() {
+        return scheduler.now();
+    }
+
+    @Override
+    public void after(long millis, Runnable action) {
+        scheduler.after(millis, action);
+    }
+
+    @Override
+    public void sync(Member member, ControlProtocol.Sync sync, SimulatedController.Leader sender) {
+        SimNode node = world.node(member.id());
+        AtomicBoolean ended = new AtomicBoolean();
+        SimulatedController.Leader once = outcome -> {
+            if (!ended.getAndSet(true)) {
+                sender.handle(outcome);
+            }
+        };
+        scheduler.after(FAILURE_TIMEOUT_MILLIS, () -> once.handle(leader -> leader.failed(member, false)));
+        carry(node, () -> {
+            if (!node.isUp()) {
+                carry(node, () -> once.handle(leader -> leader.failed(member, true)));
+                return;
+            }
+            node.step(log -> {
+                Run run = runs.get(node);
+                controller.apply(sync, run.link);
+                if (run.link.isRegistered() && run.link.state().version() != run.published.version()) {
+                    run.published = run.link.state().cluster();
+                    scheduler.trace("hear", node.id(), run.published);
+                    log.onState(run.published);
+                }
+                run.syncedAtMillis = scheduler.now();
+                run.nudged = false;
+                Report report = run.link.report(node.clockMillis());
+                carry(node, () -> once.handle(leader -> leader.answered(member, report)));
+            });
+        });
+    }
+
+    private void keepRegistered(Run run) {
+        if (run.isOver()) {
+            return;
+        }
+        boolean informed = run.link.isRegistered() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
+        if (!informed && !run.node.isPaused()) {
+            ControlProtocol.Registration registration = new ControlProtocol.Registration(run.member, 0);
+            carry(run.node, () -> controller.handle(leader -> leader.register(registration)));
+        }
+        scheduler.after(informed ? 500 : 50, () -> keepRegistered(run));
+    }
+
+    /** If {@code update} returns true, the node asks for a sync. */
+    private void tell(SimNode node, Predicate<Link> update) {
+        Run run = runs.get(node);
+        if (!run.isOver() && update.test(run.link) && !run.nudged) {
+            run.nudged = true;
+            carry(node, () -> controller.handle(leader -> leader.syncSoon(node.id())));
+        }
+    }
+
+    /** Repeats a command until it is answered or no longer wanted. */
+    private void request(Command command, BooleanSupplier wanted, Runnable done) {
+        repeat(new ControlProtocol.Request(scheduler.random().nextLong(), command), wanted, done);
+    }
+
+    private void repeat(ControlProtocol.Request request, BooleanSupplier wanted, Runnable done) {
+        Runnable again = () -> repeat(request, wanted, done);
+        if (!wanted.getAsBoolean()) {
+            done.run();
+        } else if (controller.hasLeader()) {
+            scheduler.trace("request", request.command());
+            controller.handle(leader -> leader.request(request)
+                    .thenAccept(answer -> scheduler.after(10, answer.waitingFor() == null ? done : again)));
+        } else {
+            scheduler.after(100, again);
+        }
+    }
+
+    /** One message between a node and the controller's leader, in either direction. */
+    private void carry(SimNode node, Runnable arrival) {
+        if (!unreachable.contains(node) && !scheduler.chance(world.network.faultRate)) {
+            scheduler.after(scheduler.between(1, maxNewsMillis), arrival);
+        }
+    }
+}
