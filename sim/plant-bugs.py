@@ -45,7 +45,7 @@ LOG_BUGS = {
     "no-admission": ("Admission", "own > allowed || followers > allowed", "false"),
 }
 CONTROLLER_BUGS = {
-    "restarted-run-holds-its-epoch": ("Nodes", "XX", "WRONG1"),
+    "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
     "no-failover-while-down": ("Failover", "if (successors.isEmpty())", "if (true)"),
     "acts-before-it-is-registered": ("Link", "member != null && member.runId() == runId &&", "member != null &&"),
     "activates-any-epoch": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),

@@ -58,7 +58,8 @@ final class Failover {
     /** Empty if the leader can stay. Otherwise the equally good replicas to take over, of which there may be none. */
     private Optional<List<String>> successorsIfNeeded(Assignment assignment) {
         String leader = assignment.leader();
-        boolean working = nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment);
+        boolean working =
+                nodes.holdsEpoch(assignment) && !isCutOff(leader, assignment) && !isOutdone(leader, assignment);
         if (working && draft.member(leader).state() == Member.State.UP) {
             return Optional.empty();
         }
@@ -84,7 +85,8 @@ final class Failover {
     }
 
     private int fitness(String nodeId, Assignment assignment) {
-        return (nodes.isStaying(nodeId) ? 4 : 0)
+        return (isBlocked(nodeId, assignment) ? 0 : 8)
+                + (nodes.isStaying(nodeId) ? 4 : 0)
                 + (nodes.isCaughtUp(nodeId) ? 2 : 0)
                 + (assignment.activeReplicas().contains(nodeId) ? 1 : 0);
     }
@@ -92,6 +94,25 @@ final class Failover {
     private boolean isCutOff(String leader, Assignment assignment) {
         return assignment.replicas().stream().anyMatch(id -> nodes.health().areCut(leader, id))
                 && !reachesQuorum(leader, assignment);
+    }
+
+    /** Whether a broken link may keep the leader from recovering, while it would not keep another replica. */
+    private boolean isOutdone(String leader, Assignment assignment) {
+        return isBlocked(leader, assignment)
+                && assignment.replicas().stream()
+                        .anyMatch(
+                                id -> nodes.isLive(id) && reachesQuorum(id, assignment) && !isBlocked(id, assignment));
+    }
+
+    /** A recovery that does not reach a quorum that is caught up, as after a restart of all, must reach every replica. */
+    private boolean isBlocked(String nodeId, Assignment assignment) {
+        List<String> active = assignment.activeReplicas();
+        return active.stream().anyMatch(id -> nodes.isLive(id) && nodes.health().areCut(nodeId, id))
+                && active.stream()
+                                .filter(id ->
+                                        nodes.isCaughtUp(id) && !nodes.health().areCut(nodeId, id))
+                                .count()
+                        < QUORUM;
     }
 
     /** Whether this node could commit a start record. */

@@ -45,6 +45,7 @@ final class Simulation {
         final Link link;
         final Set<String> cutFrom = new HashSet<>();
         Condition condition = Condition.RUNNING;
+        boolean caughtUp = true;
         long receivedBytes;
 
         Node(String id, String zone) {
@@ -72,7 +73,7 @@ final class Simulation {
                                     .count()
                             < 2);
             link.activate(epochs);
-            if (link.setCaughtUp(true) || !epochs.isEmpty()) {
+            if (link.setCaughtUp(caughtUp) || !epochs.isEmpty()) {
                 nudge();
             }
         }

@@ -186,6 +186,19 @@ class SimulationTest {
     }
 
     @Test
+    void withNobodyCaughtUpTheReplicaThatReachesAllOthersLeads() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 30);
+        cluster.settle();
+
+        cluster.nodes.values().forEach(node -> node.caughtUp = false);
+        cluster.nodes.get("n0").cutFrom.add("n1");
+        cluster.settle();
+
+        assertThat(Tables.leaderCounts(cluster.state().cluster())).containsOnlyKeys("n2");
+    }
+
+    @Test
     void oneBrokenLinkMovesNothing() {
         Simulation cluster = new Simulation(1, 3, 0);
         createTables(cluster, 30);

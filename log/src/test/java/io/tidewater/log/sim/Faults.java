@@ -9,6 +9,8 @@ import java.util.List;
  * lost at a time, since that is what "replicated" promises to survive.
  */
 public final class Faults {
+    private static final int MAX_MILLIS = 3_000;
+
     private final World world;
     private final Scheduler scheduler;
     private final ControlPlane controller;
@@ -62,6 +64,8 @@ public final class Faults {
     /** Faults under way end by themselves within a few seconds. */
     public void stop() {
         active = false;
+        // A cut that is made a moment into a fault may come after that fault's healing.
+        scheduler.after(MAX_MILLIS, world.network::heal);
     }
 
     private void moveLeader() {
@@ -296,7 +300,7 @@ public final class Faults {
     }
 
     private int duration() {
-        return scheduler.between(1, scheduler.oneOf(List.of(50, 800, 3_000)));
+        return scheduler.between(1, scheduler.oneOf(List.of(50, 800, MAX_MILLIS)));
     }
 
     private int anyPartition() {
