@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filtered the columns that the filters name
  * @param key the table's key, if a filter names values of it
+ * @param picksRows whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself
  * @param sql null to send the rows themselves
  */
 record Job(
@@ -30,6 +31,7 @@ record Job(
         List<Column> filtered,
         List<ColumnFilter> filters,
         @Nullable Column key,
+        boolean picksRows,
         Input.@Nullable Floor floor,
         @Nullable Sql sql) {
     /** A fragment as it travels. */
@@ -66,21 +68,20 @@ record Job(
                 .flatMap(List::stream)
                 .filter(column -> request.filters().stream().anyMatch(filter -> filter.fieldId() == column.fieldId()))
                 .toList();
-        boolean isLookup =
-                new RowFilter(filtered, request.filters(), List.of(), _ -> {}).namesValuesOf(table.keyFieldId());
+        RowFilter filter = new RowFilter(filtered, request.filters(), List.of(), _ -> {});
+        Column key = filter.namesValuesOf(table.keyFieldId()) ? table.keyColumn().orElse(null) : null;
+        // The fragment for rows that a view has not reached has no WHERE, so DuckDB would group and send them all.
+        boolean fewOfRanges =
+                request.only() != null && filtered.stream().anyMatch(column -> filter.namesValuesOf(column.fieldId()));
         return new Job(
                 table.id(),
                 request.columns(),
                 filtered,
                 request.filters(),
-                isLookup ? table.keyColumn().orElse(null) : null,
+                key,
+                key != null || fewOfRanges || request.fragment() == null,
                 Input.Floor.of(table.timeColumn().orElse(null), request.cut().retentionFloorMicros()),
                 request.fragment() == null ? null : Sql.of(request.fragment()));
-    }
-
-    /** Whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself. */
-    boolean picksRows() {
-        return key != null || sql == null;
     }
 
     /** A filter that gives the fragment's result by itself, or null if none can. */

@@ -241,6 +241,19 @@ class ScanServiceTest {
         assertThat(rowsRead.getLast()).isZero();
     }
 
+    @Test
+    void aFragmentOverSomeRangesSeesOnlyRowsWithTheValuesAskedFor() {
+        write(60, 300);
+        table.seal("n1");
+        write(60, 300);
+        Cut cut = table.cut();
+        List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, List.of(nameOf(7))));
+        ScanRequest.Fragment keys = new ScanRequest.Fragment("r", Statement.of("SELECT c3 FROM r"));
+        ScanRequest request = new ScanRequest(cut, ReadPlanner.upTo(cut.positions()), SCHEMA.columns(), filters, keys);
+        long named = expected(cut, null).stream().filter(row -> nameOf(7).equals(row.getLast())).count();
+        assertThat(Results.rowsOf(scan(request).drain())).hasSize((int) named).containsOnly(List.of(7L));
+    }
+
     private Map<Object, BigDecimal> totalsOf(Cut cut, List<ColumnFilter> filters, ScanRequest.Fragment fragment) {
         Map<Object, BigDecimal> totals = new HashMap<>();
         Results.rowsOf(scan(new ScanRequest(cut, null, SCHEMA.columns(), filters, fragment))
