@@ -69,7 +69,8 @@ record Job(
                 .filter(column -> request.filters().stream().anyMatch(filter -> filter.fieldId() == column.fieldId()))
                 .toList();
         RowFilter filter = new RowFilter(filtered, request.filters(), List.of(), _ -> {});
-        Column key = filter.namesValuesOf(table.keyFieldId()) ? table.keyColumn().orElse(null) : null;
+        Column key =
+                filter.namesValuesOf(table.keyFieldId()) ? table.keyColumn().orElse(null) : null;
         // The fragment for rows that a view has not reached has no WHERE, so DuckDB would group and send them all.
         boolean fewOfRanges =
                 request.only() != null && filtered.stream().anyMatch(column -> filter.namesValuesOf(column.fieldId()));

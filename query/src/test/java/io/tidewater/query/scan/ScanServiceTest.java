@@ -250,7 +250,9 @@ class ScanServiceTest {
         List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, List.of(nameOf(7))));
         ScanRequest.Fragment keys = new ScanRequest.Fragment("r", Statement.of("SELECT c3 FROM r"));
         ScanRequest request = new ScanRequest(cut, ReadPlanner.upTo(cut.positions()), SCHEMA.columns(), filters, keys);
-        long named = expected(cut, null).stream().filter(row -> nameOf(7).equals(row.getLast())).count();
+        long named = expected(cut, null).stream()
+                .filter(row -> nameOf(7).equals(row.getLast()))
+                .count();
         assertThat(Results.rowsOf(scan(request).drain())).hasSize((int) named).containsOnly(List.of(7L));
     }
 
