@@ -1,6 +1,7 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -46,8 +47,18 @@ final class LakeCatalog implements Catalog {
 
     /** Blocks for the current version, but makes do with the known one while the store is down. */
     PinnedVersion pinFreshest(long tableId, Deadline deadline) {
-        PinnedVersion known = versions.store().objects().isKnownDown() ? versions.pinKnown(tableId) : null;
+        PinnedVersion known = isStoreDown() ? versions.pinKnown(tableId) : null;
         return known != null ? known : versions.pinCurrent(tableId, deadline);
+    }
+
+    @Override
+    public @Nullable TableVersion oldestVersionWith(long tableId, PositionRanges ranges) {
+        return versions.oldestWith(tableId, ranges);
+    }
+
+    @Override
+    public boolean isStoreDown() {
+        return versions.store().objects().isKnownDown();
     }
 
     @Override

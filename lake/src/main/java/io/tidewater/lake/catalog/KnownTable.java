@@ -1,5 +1,6 @@
 package io.tidewater.lake.catalog;
 
+import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import java.util.ArrayList;
@@ -7,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,12 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest version of one table that this node knows, and the pins on it and on older ones. Any thread may call. */
 final class KnownTable {
+    private static final long MAX_REMEMBERED_AGE = 1 << 13;
+
     private final Map<Long, Integer> pinCounts = new HashMap<>();
     private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
     private volatile @Nullable KnownVersion newest;
 
     /** Older versions are never adopted, since their files may be gone. */
     private long leastVersion;
+
+    /** Replaced versions by their turn in being replaced: one or two for each doubling of age. */
+    private final Map<Long, KnownVersion> remembered = new TreeMap<>();
+
+    private long replacedCount;
 
     @Nullable
     KnownVersion newest() {
@@ -36,6 +45,9 @@ final class KnownTable {
                 return null;
             }
             adopted = new KnownVersion(root, newest, parsed, cache);
+            if (newest != null) {
+                remember(newest);
+            }
             newest = adopted;
             leastVersion = root.version() + 1;
             woken = List.copyOf(waiters);
@@ -43,6 +55,21 @@ final class KnownTable {
         }
         woken.forEach(waiter -> waiter.complete(null));
         return adopted;
+    }
+
+    private void remember(KnownVersion replaced) {
+        remembered.put(++replacedCount, replaced.alone());
+        remembered
+                .keySet()
+                .removeIf(turn -> replacedCount - turn >= Math.min(4 * Long.lowestOneBit(turn), MAX_REMEMBERED_AGE));
+    }
+
+    /** Null if only the newest version covers the ranges, or none does. */
+    synchronized @Nullable KnownVersion oldestWith(PositionRanges ranges) {
+        return remembered.values().stream()
+                .filter(version -> ranges.liesWithin(version.sharedBoundary()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Completes once a version above this one is known, or after the given time. */
@@ -87,6 +114,7 @@ final class KnownTable {
         if (known != null) {
             leastVersion = Math.max(leastVersion - 1, known.version());
             newest = null;
+            remembered.clear();
         }
     }
 

@@ -83,6 +83,11 @@ public final class KnownVersion {
         return lists.flatMap(List::stream);
     }
 
+    /** A copy that keeps no other root alive. */
+    KnownVersion alone() {
+        return new KnownVersion(root, null, resident, cache);
+    }
+
     long[] sharedBoundary() {
         return sharedBoundary;
     }

@@ -1,6 +1,7 @@
 package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
@@ -75,6 +76,12 @@ public final class NodeCatalog {
     /** Null if no version is known. */
     public @Nullable PinnedVersion pinKnown(long tableId) {
         return table(tableId).pin();
+    }
+
+    /** The oldest remembered version whose boundary covers the ranges. Nothing keeps its files from being deleted. */
+    public @Nullable PinnedVersion oldestWith(long tableId, PositionRanges ranges) {
+        KnownVersion known = table(tableId).oldestWith(ranges);
+        return known == null ? null : new PinnedVersion(known, () -> {});
     }
 
     /** Blocks until it has a version with every commit made before this call. Only the store can prove that. */

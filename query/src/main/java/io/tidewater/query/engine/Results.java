@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Small conversions between a table's terms and a result's. */
@@ -30,5 +31,13 @@ public final class Results {
             }
         }
         return rows;
+    }
+
+    /** A batch's own field IDs and types, without names. */
+    public static List<Column> storedColumnsOf(ColumnBatch batch) {
+        return IntStream.range(0, batch.columnCount())
+                .mapToObj(index ->
+                        new Column(batch.fieldId(index), "", batch.column(index).type(), true))
+                .toList();
     }
 }

@@ -3,10 +3,12 @@ package io.tidewater.query.scan;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Results;
 import io.tidewater.query.scan.ScanProtocol.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A worker's end of one task's result. The task's thread fills a page, and then waits until it has been asked for. */
 final class Exchange {
     private static final int PAGE_BYTES = 1 << 20;
+    private static final int MAX_BATCH_BYTES = 8 << 20;
 
     private final String coordinator;
     private final Deadline deadline;
@@ -79,12 +82,26 @@ final class Exchange {
         patienceMillis = millis;
     }
 
+    /** A page is about 1 MiB, or a few when its rows are large, and so fits a frame unless a single row does not. */
     void add(ColumnBatch batch) {
+        if (batch.sizeBytes() > MAX_BATCH_BYTES && batch.rowCount() > 1) {
+            add(rowsOf(batch, 0, batch.rowCount() / 2));
+            add(rowsOf(batch, batch.rowCount() / 2, batch.rowCount()));
+            return;
+        }
         if (sizeBytes >= PAGE_BYTES) {
             send(null);
         }
         batches.add(batch);
         sizeBytes += batch.sizeBytes();
+    }
+
+    private static ColumnBatch rowsOf(ColumnBatch batch, int fromRow, int toRow) {
+        BatchBuilder part = new BatchBuilder(Results.storedColumnsOf(batch));
+        for (int index = 0; index < batch.columnCount(); index++) {
+            part.column(index).addRows(batch.column(index), fromRow, toRow);
+        }
+        return part.build();
     }
 
     /** Sends a statement's whole result, and closes it. */

@@ -6,6 +6,8 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
+import io.tidewater.query.scan.ScanProtocol.Task;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -33,6 +35,11 @@ final class ReadPlanner {
     private static final long MAX_TASK_BYTES = 1L << 30;
 
     private static final int MAX_TASK_FILES = 256;
+
+    /** A healthy node takes well under this, plus the time to fetch its files at this rate. */
+    private static final long PATIENCE_MILLIS = 500;
+
+    private static final long SLOW_BYTES_PER_MILLI = 50_000;
 
     /**
      * Unread ranges on either side of a catalog version's boundary.
@@ -118,13 +125,42 @@ final class ReadPlanner {
         if (attempt == 0 && isRunning(members.get(assignment.leader()))) {
             return assignment.leader();
         }
-        List<String> running = Stream.of(
-                        List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
+        List<String> running = runningReplicas(assignment, members).toList();
+        return running.isEmpty() ? null : running.get(attempt % running.size());
+    }
+
+    private static Stream<String> runningReplicas(Assignment assignment, Map<String, Member> members) {
+        return Stream.of(List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
                 .flatMap(List::stream)
                 .distinct()
-                .filter(node -> isRunning(members.get(node)))
-                .toList();
-        return running.isEmpty() ? null : running.get(attempt % running.size());
+                .filter(node -> isRunning(members.get(node)));
+    }
+
+    private static Stream<String> runningReaders(Map<String, Member> members) {
+        return members.values().stream()
+                .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
+                .map(Member::id);
+    }
+
+    /** How long a task may take before it is also given to a stand-in. A lookup reads little of its files. */
+    static long patienceMillis(Task task) {
+        long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
+        return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : 0);
+    }
+
+    /** Another node that can run a slow node's task, or null. Hot ranges that it lacks are left to the next round. */
+    static @Nullable String standIn(String slow, Task task, List<Assignment> assignments, Map<String, Member> members) {
+        Stream<String> able = task.hot().isEmpty()
+                ? runningReaders(members)
+                        .sorted(Comparator.comparingLong(reader ->
+                                ~weightOf(reader, task.files().getFirst().key())))
+                : runningReplicas(assignments.get(task.hot().partition(0)), members);
+        return able.filter(node -> !node.equals(slow)).findFirst().orElse(null);
+    }
+
+    /** Whether reading all these files is so quick that a reader which wants only the first rows can wait for the last. */
+    static boolean isBrief(List<DataFile> files) {
+        return files.stream().mapToLong(DataFile::sizeBytes).sum() <= MAX_TASK_BYTES;
     }
 
     /**
@@ -135,11 +171,8 @@ final class ReadPlanner {
      */
     static Map<String, List<DataFile>> assignFiles(
             List<DataFile> files, Map<String, Member> members, boolean spread, Set<String> failed, String self) {
-        Set<String> readers = members.values().stream()
-                .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
-                .map(Member::id)
-                .filter(node -> !failed.contains(node))
-                .collect(Collectors.toSet());
+        Set<String> readers =
+                runningReaders(members).filter(node -> !failed.contains(node)).collect(Collectors.toSet());
         long shareBytes = files.stream().mapToLong(DataFile::sizeBytes).sum() / Math.max(1, readers.size());
         Map<String, Long> loadBytes = new HashMap<>();
         Map<String, List<DataFile>> byNode = new TreeMap<>();

@@ -20,7 +20,6 @@ final class RemoteTask {
     private final Deadline deadline;
     private @Nullable CompletableFuture<Page> awaited;
     private @Nullable TidewaterException failure;
-    private boolean delivered;
 
     RemoteTask(Peers peers, String node, Task task, Deadline deadline) {
         this.peers = peers;
@@ -33,18 +32,12 @@ final class RemoteTask {
         return node;
     }
 
-    /** Whether any of its rows have been passed on, after which it cannot be run again. */
-    boolean hasDelivered() {
-        return delivered;
-    }
-
     /** Blocks until the last page has been passed on. */
     ScanProtocol.End read(Consumer<Page> pages) {
         try {
             Page page = deadline.await(ask(true));
             while (true) {
                 // The worker fills the next page while this one is passed on, so there is no need to ask ahead.
-                delivered |= !page.batches().isEmpty();
                 pages.accept(page);
                 if (page.end() != null) {
                     return page.end();

@@ -28,17 +28,20 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one scan, in rounds. Each round splits what is still unread at a catalog version's boundary, reads the files to
- * the end, and reads whatever hot ranges the nodes turn out to hold. A task is run again only if none of its rows have been
- * passed on.
+ * the end, and reads whatever hot ranges the nodes turn out to hold. A task or a round is run again only if none of its rows
+ * have been passed on.
  */
 final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
@@ -46,14 +49,31 @@ final class Scan {
 
     private static final int TASKS_PER_NODE = 2;
     private static final int MAX_FILE_ATTEMPTS = 6;
+    /** The first choice of node, another, and the first again. */
+    private static final int MAX_FILE_ATTEMPTS_WITHOUT_STORE = 3;
+
     /** Longer than a failover takes. */
     private static final long MAX_STALL_MILLIS = 10_000;
 
     private static final long MAX_PAUSE_MILLIS = 200;
     private static final long CATALOG_MILLIS = 1_000;
 
-    /** What a node's scans work with. {@code tasks} are those under way. */
-    record Tools(NodeContext node, Cluster cluster, Catalog catalog, FileCache cache, Set<RemoteTask> tasks) {}
+    /**
+     * What a node's scans work with.
+     *
+     * @param tasks those under way
+     * @param holdbackBytes the room that is left for rows that are held back
+     * @param hedges a permit for each task that may be run a second time at once
+     */
+    record Tools(
+            NodeContext node,
+            Cluster cluster,
+            Catalog catalog,
+            FileCache cache,
+            Set<RemoteTask> tasks,
+            ScheduledExecutorService timer,
+            AtomicLong holdbackBytes,
+            Semaphore hedges) {}
 
     private final Tools tools;
     private final TableDefinition table;
@@ -62,9 +82,12 @@ final class Scan {
     private final boolean local;
     private final Deadline deadline;
     private final ScanResult result;
-    private final Tiling tiling;
     private final Map<String, Semaphore> slots = new ConcurrentHashMap<>();
     private volatile @Nullable TidewaterException lastRefusal;
+
+    // Replaced only while no task runs.
+    private Tiling tiling;
+    private Holdback rows;
 
     Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, boolean local, ScanResult result) {
         this.tools = tools;
@@ -75,6 +98,7 @@ final class Scan {
         this.deadline = result.deadline();
         this.result = result;
         this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
+        this.rows = new Holdback(tools.holdbackBytes(), result::put);
     }
 
     void run() {
@@ -88,9 +112,12 @@ final class Scan {
                 throw lastRefusal;
             }
             tiling.checkWhole();
+            rows.release();
             result.end();
         } catch (RuntimeException | Error e) {
             result.fail(TidewaterException.from(e));
+        } finally {
+            rows.close();
         }
     }
 
@@ -108,7 +135,7 @@ final class Scan {
             PositionRanges before = tiling.unread();
             long startNanos = System.nanoTime();
             try (TableVersion version = pin(attempt)) {
-                readRound(version, attempt, startNanos);
+                readRoundOrWindow(version, attempt, startNanos);
             }
             if (!before.equals(tiling.unread())) {
                 stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
@@ -140,6 +167,53 @@ final class Scan {
         }
     }
 
+    /** Nothing tells which positions a file holds, so one that cannot be read costs the whole round. */
+    private void readRoundOrWindow(TableVersion version, int attempt, long startNanos) {
+        rows.release();
+        rows = new Holdback(tools.holdbackBytes(), result::put);
+        PositionRanges before = tiling.unread();
+        try {
+            readRound(version, attempt, startNanos);
+        } catch (TidewaterException e) {
+            if (!e.code().isTransient() || rows.hasPassedOn() || deadline.hasPassed()) {
+                throw e;
+            }
+            result.check();
+            rows.close();
+            tiling = new Tiling(before);
+            if (!readWindow(version)) {
+                throw e;
+            }
+        }
+    }
+
+    /**
+     * Does without the newest files, which may be in a store that is down. The hot tier keeps a window of durable rows. What
+     * lies before it comes from the oldest version that has it, whose files a query of recent time prunes away.
+     *
+     * @return false if that does not give every durable row either
+     */
+    private boolean readWindow(TableVersion newest) {
+        result.countReplan();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runWave(assignHot(tiling.unread(), attempt), List.of(), null);
+        }
+        PositionRanges durable =
+                ReadPlanner.split(tiling.unread(), newest.boundary()).cold();
+        if (durable.isEmpty()) {
+            return true;
+        }
+        try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
+            if (older != null) {
+                readRound(older, 0, System.nanoTime());
+            }
+            return older != null;
+        } catch (TidewaterException e) {
+            result.check();
+            return false;
+        }
+    }
+
     private void readRound(TableVersion version, int attempt, long startNanos) {
         ReadPlanner.Split split = ReadPlanner.split(tiling.unread(), version.boundary());
         Map<String, PositionRanges> hot = assignHot(split.hot(), attempt);
@@ -163,6 +237,9 @@ final class Scan {
                     wave.add(files.next());
                 }
                 result.countPlanning(waveNanos);
+                if (files.hasNext() || (job.key() == null && !ReadPlanner.isBrief(wave))) {
+                    rows.release();
+                }
                 runWave(hot, wave, split.fileFilter());
                 hot = Map.of();
                 waveNanos = System.nanoTime();
@@ -184,10 +261,11 @@ final class Scan {
         Map<String, PositionRanges> hotLeft = new HashMap<>(hot);
         List<DataFile> unread = files;
         Set<String> failedNodes = ConcurrentHashMap.newKeySet();
+        AtomicReference<@Nullable TidewaterException> fileFailure = new AtomicReference<>();
         for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
             if (attempt > 0) {
-                if (attempt == MAX_FILE_ATTEMPTS) {
-                    throw Objects.requireNonNull(lastRefusal);
+                if (attempt >= (tools.catalog().isStoreDown() ? MAX_FILE_ATTEMPTS_WITHOUT_STORE : MAX_FILE_ATTEMPTS)) {
+                    throw Objects.requireNonNull(fileFailure.get());
                 }
                 result.countReplan();
                 pause(2 * attempt - 2);
@@ -201,7 +279,12 @@ final class Scan {
                             ofNode, job.key() == null, tools.cache().capacityBytes())) {
                         Task task = taskOf(hotLeft.remove(node), ofTask, fileFilter);
                         threads.execute(() -> {
-                            if (!runTask(node, task)) {
+                            TidewaterException failure = runTask(node, task);
+                            if (failure != null) {
+                                // A stand-in that could not fetch a file says more than a first choice that is dead.
+                                if (!failedNodes.contains(node)) {
+                                    fileFailure.set(failure);
+                                }
                                 failedNodes.add(node);
                                 failedFiles.addAll(ofTask);
                             }
@@ -236,27 +319,33 @@ final class Scan {
                 deadline.remainingMillis());
     }
 
-    /** Returns whether it succeeded. If it cannot be tried again, the whole scan fails. */
-    private boolean runTask(String node, Task task) {
-        RemoteTask remote = new RemoteTask(tools.node().peers(), node, task, deadline);
+    /** Returns why it failed, or null. If it cannot be tried again, the whole scan fails. */
+    private @Nullable TidewaterException runTask(String node, Task task) {
+        HedgedTask hedged = new HedgedTask(tools, result, node, task, rows::add);
         Semaphore slot = slots.computeIfAbsent(node, _ -> new Semaphore(TASKS_PER_NODE));
         slot.acquireUninterruptibly();
-        tools.tasks().add(remote);
         try {
-            ScanProtocol.End end = result.read(remote);
+            ScanProtocol.End end = hedged.run(() -> standInFor(node, task));
+            result.countTask(end);
             tiling.cover(end.covered());
-            return true;
+            return null;
         } catch (RuntimeException | Error e) {
             TidewaterException failure = TidewaterException.from(e);
             lastRefusal = failure;
-            if (remote.hasDelivered() || !failure.code().isTransient() || deadline.hasPassed()) {
+            if (hedged.hasDelivered() || !failure.code().isTransient() || deadline.hasPassed()) {
                 result.fail(failure);
             }
-            return false;
+            return failure;
         } finally {
-            tools.tasks().remove(remote);
             slot.release();
         }
+    }
+
+    private @Nullable String standInFor(String node, Task task) {
+        ClusterState state = tools.cluster().state();
+        return local
+                ? null
+                : ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
     }
 
     /** No pause comes before the first retry, which usually just needs another node or a newer version. */

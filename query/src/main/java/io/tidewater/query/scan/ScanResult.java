@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Where the pages of a scan's tasks come together for its reader. */
@@ -79,22 +80,29 @@ final class ScanResult implements Scans.Result {
         return deadline;
     }
 
-    /** Passes on all of a task's rows. It blocks while the reader is behind. */
-    ScanProtocol.End read(RemoteTask task) {
+    /** Reads a task to its end, unless the scan fails or is closed first. */
+    ScanProtocol.End read(RemoteTask task, Consumer<ColumnBatch> rows) {
         tasks.add(task);
         try {
             check();
-            ScanProtocol.End end = task.read(page -> {
+            return task.read(page -> {
                 if (page.columns() != null) {
                     columns.complete(page.columns());
                 }
-                page.batches().forEach(batches::put);
+                page.batches().forEach(rows);
             });
-            count(new ScanStatistics(end.hot(), end.cold(), 0, 0));
-            return end;
         } finally {
             tasks.remove(task);
         }
+    }
+
+    /** Gives rows to the reader. It blocks while the reader is behind. */
+    void put(ColumnBatch batch) {
+        batches.put(batch);
+    }
+
+    void countTask(ScanProtocol.End end) {
+        count(new ScanStatistics(end.hot(), end.cold(), 0, 0));
     }
 
     void countPlanning(long startNanos) {

@@ -10,9 +10,10 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** One node's part in scans: it coordinates its own, and works for any node's. Every node with rows needs exactly one. */
 public final class ScanService implements Scans, AutoCloseable {
@@ -20,17 +21,27 @@ public final class ScanService implements Scans, AutoCloseable {
     private static final int ROLLUP_WORTH_CORES = 4;
 
     private static final long MAX_ROLLUP_ROWS = 50_000_000;
+    private static final int MAX_HEDGES = 8;
 
     private final Engine engine;
     private final Scan.Tools tools;
     private final Worker worker;
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("scan-timer").daemon().factory());
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            2, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
 
     public ScanService(
             NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
         this.engine = engine;
-        this.tools = new Scan.Tools(node, cluster, catalog, cache, ConcurrentHashMap.newKeySet());
+        timer.setRemoveOnCancelPolicy(true);
+        this.tools = new Scan.Tools(
+                node,
+                cluster,
+                catalog,
+                cache,
+                ConcurrentHashMap.newKeySet(),
+                timer,
+                new AtomicLong(node.memoryBytes() / 32),
+                new Semaphore(MAX_HEDGES));
         HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;

@@ -9,10 +9,10 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.engine.Results;
 import io.tidewater.query.parquet.RowFilter;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the selected rows out of one piece, block by block. One thread uses it, and holds the piece meanwhile. */
@@ -79,11 +79,7 @@ final class PieceScan {
     /** Filters apply to the columns as this piece has them. One that it lacks was added or dropped since. */
     private RowFilter filterFor(ColumnBatch block) {
         if (filter == null) {
-            List<Column> stored = IntStream.range(0, block.columnCount())
-                    .mapToObj(index -> new Column(
-                            block.fieldId(index), "", block.column(index).type(), true))
-                    .toList();
-            filter = new RowFilter(stored, selection.filters(), List.of(), _ -> {});
+            filter = new RowFilter(Results.storedColumnsOf(block), selection.filters(), List.of(), _ -> {});
         }
         return filter;
     }

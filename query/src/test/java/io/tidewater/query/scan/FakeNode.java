@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A real scan service and engine on real sockets, over a log, a catalog and a controller that a test steers. */
@@ -41,6 +42,9 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
     volatile int catalogLag;
     /** What the hot tier gives, from the rows that are asked for and not yet durable. */
     volatile UnaryOperator<PositionRanges> held = ranges -> ranges;
+
+    /** The hot tier also keeps the rows of this many commits. */
+    volatile int windowCommits;
 
     volatile Consumer<ClusterState> listener;
 
@@ -62,8 +66,8 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
 
     @Override
     public HotRows pin(long tableId, PositionRanges wanted) {
-        PositionRanges covered =
-                held.apply(wanted.minus(ReadPlanner.upTo(table.version(0).boundary())));
+        PositionRanges covered = held.apply(
+                wanted.minus(ReadPlanner.upTo(table.version(windowCommits).boundary())));
         List<HotBatch> batches = table.rowsIn(covered);
         pins.incrementAndGet();
         return new HotRows() {
@@ -94,6 +98,16 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
         return cache.storeDown
                 ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down"))
                 : pinned(table.version(0));
+    }
+
+    @Override
+    public TableVersion oldestVersionWith(long tableId, PositionRanges ranges) {
+        return IntStream.of(3, 2, 1)
+                .mapToObj(table::version)
+                .filter(version -> ranges.liesWithin(version.boundary()))
+                .findFirst()
+                .map(version -> pinned(version).join())
+                .orElse(null);
     }
 
     private CompletableFuture<TableVersion> pinned(FakeTable.Version version) {

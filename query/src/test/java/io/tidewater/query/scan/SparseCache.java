@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class SparseCache implements FileCache {
     final AtomicInteger leases = new AtomicInteger();
     volatile boolean storeDown;
+    volatile Runnable beforeOpen = () -> {};
 
     private final Path store;
     private final Path directory;
@@ -38,6 +39,7 @@ final class SparseCache implements FileCache {
 
     @Override
     public synchronized Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
+        beforeOpen.run();
         BitSet missing = new BitSet();
         pieces.forEach(piece -> missing.set((int) piece.offset(), (int) (piece.offset() + piece.length())));
         missing.andNot(present.getOrDefault(key, new BitSet()));

@@ -1,6 +1,7 @@
 package io.tidewater.spi.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,19 @@ public interface Catalog {
 
     /** A version with every commit made before this call. */
     CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline);
+
+    /**
+     * The oldest version that this node remembers whose boundary covers these ranges, or null. It is for doing without newer
+     * files while the store is down. It is not pinned, so a file of it may be gone.
+     */
+    default @Nullable TableVersion oldestVersionWith(long tableId, PositionRanges ranges) {
+        return null;
+    }
+
+    /** Whether this node's recent requests to the store have all failed. */
+    default boolean isStoreDown() {
+        return false;
+    }
 
     /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
     long @Nullable [] knownBoundary(long tableId);

@@ -1,0 +1,30 @@
+# Scans that outlast a dead node and a store outage
+
+**Problem.** Two promises held only in part. A task whose node died after its first page failed the query. And with the store down,
+one file that no living node had cached failed a query of the last minute, although the hot window held every row that it wanted.
+Killing a node causes exactly that, since a fresh file is cached only by its writer. Both were found by reading the code.
+
+**What makes it hard.** The catalog does not record which positions a file holds, and compaction mixes recent rows into files with
+older ones within seconds. So the rows of one failed file cannot be named and fetched from somewhere else.
+
+All options were reasoned about, not measured.
+
+| Option | Why not |
+|---|---|
+| Record each file's ranges | Hundreds of ranges for each file, in manifests that must stay small at millions of files |
+| Cache each fresh file on a second node | Doubles the traffic and cache use of every seal and merge, for a rare event |
+| Ask the hot tier first whenever the store is down | The first queries do not know yet that it is. Every query would read whole windows, even when all files are cached |
+| Read the window, and the newest version's files for the rest | The merged file that failed also has older rows, so it is still needed |
+| Resume a task from its last row | DuckDB gives rows in no fixed order |
+| **Hold rows back, and on failure read the window and an older version** | Chosen |
+
+The older version is what proves that nothing wanted lies before the window: its files' bounds on time end before the query's
+start. It is not pinned, because that would keep garbage for hours. No name is used twice, so a file that has gone can only fail.
+
+**Hedges** use the same holding back: two runs of a task race, and one's rows are dropped whole. A hedge wins only by finishing, which
+keeps the rule simple, and only if it covered something; otherwise a follower that lacks the rows would win at once, again and again.
+The 500 ms and the limit of 8 are judgements. We did not tune them.
+
+**What is left.** A result over 16 MiB still fails if its node dies late, or if an uncached file turns up after rows have left. A node
+that started during the outage remembers no older version. Remembered versions thin out with age, so a query that reaches back
+nearly to the window's start may find none old enough.
