@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.task.Tasks;
@@ -16,8 +17,12 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -70,6 +75,48 @@ class UpkeepTest {
         cluster.awaitNoGarbage();
         cluster.assertAllDurable();
         assertThat(cluster.outside.current().snapshots()).hasSize(1);
+    }
+
+    @Test
+    void aMergeFetchesDamagedCopiesAfresh() {
+        start(Tables.readings(3));
+        cluster.nodes().forEach(node -> node.files().copiesDamaged = true);
+        writeFiles(6);
+        awaitFiles(1);
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void aMergeLeavesAWorkerThatIsUpButCannotBeReached() throws IOException {
+        start(Tables.readings(3));
+        // The only query node accepts connections and never answers.
+        try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            cluster.node(0).host().context().peers().locate("n9", "127.0.0.1:" + silent.getLocalPort());
+            IntStream.range(0, 3).forEach(node -> cluster.setState(node, Member.State.UP, Set.of(Member.Role.INGEST)));
+            cluster.setState(9, Member.State.UP);
+            cluster.publish();
+            writeFiles(6);
+            await("a merge is due", () -> cluster.node(0).metric("lake_compaction_debt_bytes") > 0);
+            Tasks.backOff(2_000);
+            cluster.setState(1, Member.State.UP);
+            cluster.publish();
+            awaitFiles(1);
+        }
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void anOlderVersionIsRememberedForRangesThatItCovers() {
+        start(Tables.readings(3), "compaction.enabled", "false");
+        writeFiles(4);
+        long[] early = cluster.node(1).lake().catalog().knownBoundary(Tables.ID);
+        PositionRanges ranges = PositionRanges.between(new long[3], early);
+        writeFiles(40);
+        try (TableVersion older = cluster.node(1).lake().catalog().oldestVersionWith(Tables.ID, ranges)) {
+            assertThat(ranges.liesWithin(older.boundary())).isTrue();
+            assertThat(cluster.files(older)).hasSizeBetween(4, 24);
+            cluster.assertExact(older);
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
@@ -38,6 +39,12 @@ final class Compactor implements AutoCloseable {
     private static final long FAILED_WORKER_MILLIS = 1_000;
     private static final int MAX_EXPIRED_FILES = 10_000;
 
+    /** A merge may take hours, so its worker is asked meanwhile whether it can still be reached. */
+    private static final long PROBE_GAP_MILLIS = 2_000;
+
+    private static final long PROBE_TIMEOUT_MILLIS = 10_000;
+    private static final long SILENT_WORKER_MILLIS = 60_000;
+
     private record Running(
             MergePolicy.Job job, String worker, long basis, CompletableFuture<?> call, CompletableFuture<?> done) {}
 
@@ -49,7 +56,7 @@ final class Compactor implements AutoCloseable {
 
     // Owned by the loop.
     private final List<Running> running = new ArrayList<>();
-    private final Map<String, Long> failedAtMillis = new HashMap<>();
+    private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
     /** By manifest, the files that are not settled. */
     private Map<String, List<FileEntry>> unsettled = Map.of();
@@ -87,11 +94,16 @@ final class Compactor implements AutoCloseable {
                 running.remove(job);
                 if (job.done().isCompletedExceptionally()) {
                     Loop.report("A merge on node " + job.worker(), job.done().exceptionNow());
-                    failedAtMillis.put(job.worker(), Tasks.nowMillis());
+                    boolean silent =
+                            TidewaterException.from(job.done().exceptionNow()).code() == ErrorCode.TIMEOUT;
+                    long pauseMillis = silent && job.call().isCompletedExceptionally()
+                            ? SILENT_WORKER_MILLIS
+                            : FAILED_WORKER_MILLIS;
+                    avoidedUntilMillis.merge(job.worker(), Tasks.nowMillis() + pauseMillis, Math::max);
                 }
             }
         }
-        failedAtMillis.values().removeIf(atMillis -> Tasks.nowMillis() - atMillis >= FAILED_WORKER_MILLIS);
+        avoidedUntilMillis.values().removeIf(untilMillis -> Tasks.nowMillis() >= untilMillis);
     }
 
     private long round(KnownVersion version) {
@@ -182,7 +194,7 @@ final class Compactor implements AutoCloseable {
         return members.stream()
                 .filter(member -> !anyQueryNode || member.roles().contains(Member.Role.QUERY))
                 .map(Member::id)
-                .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !failedAtMillis.containsKey(id))
+                .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !avoidedUntilMillis.containsKey(id))
                 .min(Comparator.<String>comparingLong(id -> load.getOrDefault(id, 0L))
                         .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
                         .thenComparingInt(
@@ -201,6 +213,26 @@ final class Compactor implements AutoCloseable {
                 call.thenCompose(merged -> duty.committer().submit(new Change.Replace(job.inputs(), merged.outputs())));
         running.add(new Running(job, worker, root.version(), call, done));
         done.thenRun(loop::wake);
+        watch(worker, call);
+    }
+
+    /** Fails the call once its worker stops answering. A result that still comes is never committed, and is swept. */
+    private void watch(String worker, CompletableFuture<?> call) {
+        CompletableFuture.delayedExecutor(PROBE_GAP_MILLIS, TimeUnit.MILLISECONDS, duty.tasks())
+                .execute(() -> {
+                    if (!call.isDone()) {
+                        duty.node()
+                                .peers()
+                                .call(worker, MergeWorker.PROBE, Empty.VALUE, PROBE_TIMEOUT_MILLIS)
+                                .whenComplete((_, failure) -> {
+                                    if (failure == null) {
+                                        watch(worker, call);
+                                    } else {
+                                        call.completeExceptionally(failure);
+                                    }
+                                });
+                    }
+                });
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.Uploader;
@@ -15,6 +16,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -40,6 +42,9 @@ public final class MergeWorker implements AutoCloseable {
 
     static final Method<Order, Merged> MERGE =
             Method.of(304, "lake.merge", Method.Lane.BULK, Order.class, Merged.class);
+
+    /** Answers at once, on the connection that merges use. */
+    static final Method<Empty, Empty> PROBE = Method.of(305, "lake.probe", Method.Lane.BULK, Empty.class, Empty.class);
 
     private record Lane(ExecutorService threads, Semaphore room) {
         Lane(String name, int threads) {
@@ -77,6 +82,7 @@ public final class MergeWorker implements AutoCloseable {
         this.bytes = node.metrics().counter("lake_merged_bytes_total", "Bytes written by compaction on this node");
         this.millis = node.metrics().counter("lake_merge_milliseconds_total", "Time spent writing them");
         node.peers().serve(MERGE, (order, _) -> accept(order));
+        node.peers().serve(PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
     static boolean isLarge(MergePolicy.Job job) {
@@ -100,7 +106,7 @@ public final class MergeWorker implements AutoCloseable {
                         .mapToInt(input -> input.file().level())
                         .max()
                         .orElseThrow();
-        List<ParquetFiles.Written> written = write(order, lane);
+        List<ParquetFiles.Written> written = writeFromSoundCopies(order, lane);
         try {
             long lostRows = job.rows()
                     - written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
@@ -120,6 +126,21 @@ public final class MergeWorker implements AutoCloseable {
             }));
         } finally {
             written.forEach(Uploader::discard);
+        }
+    }
+
+    /** A file that cannot be decoded was most likely damaged in the cache, so the inputs are fetched afresh, once. */
+    private List<ParquetFiles.Written> writeFromSoundCopies(Order order, Lane lane) {
+        try {
+            return write(order, lane);
+        } catch (TidewaterException e) {
+            if (!(e.getCause() instanceof UncheckedIOException || e.getCause() instanceof IndexOutOfBoundsException)) {
+                throw e;
+            }
+            order.job()
+                    .inputs()
+                    .forEach(input -> cache.forget(input.key(), input.file().sizeBytes()));
+            return write(order, lane);
         }
     }
 

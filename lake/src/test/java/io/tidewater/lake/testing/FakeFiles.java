@@ -10,13 +10,17 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.EOFException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,11 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     /** While this is set, files cannot be written. */
     public volatile boolean diskFull;
+
+    /** While this is set, each key's copy is cut short until it is forgotten. */
+    public volatile boolean copiesDamaged;
+
+    private final Set<String> forgotten = ConcurrentHashMap.newKeySet();
 
     public FakeFiles(Path directory, ObjectStore store) {
         this.directory = directory;
@@ -61,6 +70,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
+        if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
+            throw new UncheckedIOException(new EOFException("A file is cut short"));
+        }
         Map<Integer, List<Row>> days = inputs.stream()
                 .flatMap(path -> Row.fromBytes(unchecked(() -> Files.readAllBytes(path))).stream())
                 .filter(row -> row.timeMicros() >= how.dropBeforeMicros())
@@ -73,7 +85,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public Lease open(String key, long sizeBytes, Deadline deadline) {
-        byte[] bytes = store.getRange(key, 0, (int) sizeBytes, deadline);
+        byte[] bytes = copiesDamaged && !forgotten.contains(key)
+                ? new byte[0]
+                : store.getRange(key, 0, (int) sizeBytes, deadline);
         return new Copy(unchecked(() -> Files.write(scratchFile(), bytes)), sizeBytes);
     }
 
@@ -90,6 +104,11 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     @Override
     public void adopt(String key, Path file) {
         unchecked(() -> Files.deleteIfExists(file));
+    }
+
+    @Override
+    public void forget(String key, long sizeBytes) {
+        forgotten.add(key);
     }
 
     private record Copy(Path path, long fetchedBytes) implements Lease {

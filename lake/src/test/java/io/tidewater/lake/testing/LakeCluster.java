@@ -109,7 +109,11 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     public void setState(int index, Member.State state) {
-        members.put("n" + index, new Member("n" + index, 1, "", "", "", Set.of(Member.Role.values()), state, true));
+        setState(index, state, Set.of(Member.Role.values()));
+    }
+
+    public void setState(int index, Member.State state, Set<Member.Role> roles) {
+        members.put("n" + index, new Member("n" + index, 1, "", "", "", roles, state, true));
     }
 
     public void setCommitter(int index) {
