@@ -5,6 +5,7 @@ dependencies:
   - python=3.13
   - biome=2.4
   - hatchling
+  - minio-server
   - mypy
   - pandas
   - psycopg

@@ -2,8 +2,10 @@
 
 import json
 import random
+import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
+from os import PathLike, fspath
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
@@ -21,11 +23,11 @@ _ATTEMPT_SECONDS = 5.0
 
 
 class Transport:
-    def __init__(self, urls: Sequence[str], key: str | None) -> None:
+    def __init__(self, urls: Sequence[str], key: str | None, ca_file: str | PathLike[str] | None) -> None:
         self._urls = [url.rstrip("/") for url in urls]
         self._current = 0
         self._headers = {"Authorization": f"Bearer {key}"} if key else {}
-        self._pool = urllib3.PoolManager(maxsize=8, retries=False)
+        self._pool = urllib3.PoolManager(maxsize=8, retries=False, ca_certs=ca_file and fspath(ca_file))
 
     def close(self) -> None:
         self._pool.clear()
@@ -50,6 +52,8 @@ class Transport:
             )
         except urllib3.exceptions.HTTPError as error:
             self._move_on()
+            if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
+                raise TidewaterError("UNAUTHENTICATED", f"TLS with {base} failed: {error}", outcome="not_written") from error
             outcome = "not_written" if isinstance(error, urllib3.exceptions.ConnectTimeoutError) else "unknown"
             raise TidewaterError("UNAVAILABLE", f"No whole answer from {base}: {error}", outcome=outcome) from error
         if response.status == 200:

@@ -67,8 +67,7 @@ final class Run implements AutoCloseable {
         this.log = log;
         // Producers that give up bound their own batches, and must not wait for one another's buffer space.
         long heapBytes = Runtime.getRuntime().maxMemory();
-        client = TidewaterClient.builder(target.addresses())
-                .key(target.key())
+        client = target.newClient()
                 .threads(threads)
                 .bufferBytes(giveUp == null ? Math.min(BUFFER_BYTES, heapBytes / 8) : heapBytes / 2)
                 .build();

@@ -3,7 +3,6 @@ package io.tidewater.cli;
 import io.tidewater.bench.BenchCommand;
 import io.tidewater.bench.Target;
 import io.tidewater.cli.api.Api;
-import io.tidewater.cli.api.Health;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LocalCluster;
 import java.net.URI;
@@ -22,18 +21,24 @@ final class Bench extends BenchCommand {
     protected Target target() {
         return targetOf(
                 cluster.api(0),
-                cluster.local().map(local -> local.urlOf(LocalCluster.STORE)).orElse(null));
+                cluster.local()
+                        .filter(local -> local.plan().hasOwnStore())
+                        .map(local -> local.urlOf(LocalCluster.STORE))
+                        .orElse(null));
     }
 
     static Target targetOf(Api api, @Nullable URI storeUrl) {
         List<String> addresses = api.nodes().stream()
-                .map(node ->
-                        Health.of(node.resolve("/health")).body().path("native").asText())
+                .map(node -> api.healthOf(node).body().path("native").asText())
                 .filter(address -> !address.isEmpty())
                 .toList();
         if (addresses.isEmpty()) {
-            throw new UnreachableException("No node answers at " + api.nodes());
+            throw new UnreachableException("No node answers at %s: %s"
+                    .formatted(
+                            api.nodes(),
+                            api.healthOf(api.nodes().getFirst()).waitingFor().orElse("no address")));
         }
-        return new Target(addresses, api.key(), storeUrl);
+        boolean usesTls = api.nodes().getFirst().getScheme().equals("https");
+        return new Target(addresses, api.key(), usesTls, api.caFile(), storeUrl);
     }
 }

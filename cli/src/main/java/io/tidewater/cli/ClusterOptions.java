@@ -3,7 +3,9 @@ package io.tidewater.cli;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LocalCluster;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +28,20 @@ final class ClusterOptions {
             names = "--key",
             paramLabel = "KEY",
             defaultValue = "${env:TIDEWATER_KEY}",
-            description = "The API key, if the cluster needs one. Default: TIDEWATER_KEY in the environment.")
+            description =
+                    "The API key. Other users can see arguments, so prefer --key-file, or TIDEWATER_KEY in the environment.")
     private @Nullable String key;
+
+    @Option(names = "--key-file", paramLabel = "FILE", description = "A file that holds the API key.")
+    private @Nullable Path keyFile;
+
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:TIDEWATER_CA_FILE}",
+            description =
+                    "With --url, the authorities to trust, as PEM. Default: TIDEWATER_CA_FILE, or else the JDK's.")
+    private @Nullable Path caFile;
 
     static LocalCluster requireCluster(Path directory) {
         return LocalCluster.find(directory)
@@ -48,9 +62,9 @@ final class ClusterOptions {
     }
 
     Api api(long timeoutMillis) {
-        return local().map(cluster -> apiOf(cluster, key, timeoutMillis))
-                .orElseGet(
-                        () -> new Api(urls.stream().map(ClusterOptions::parse).toList(), key, timeoutMillis));
+        String given = keyFile == null ? key : read(keyFile);
+        return local().map(cluster -> apiOf(cluster, given, timeoutMillis))
+                .orElseGet(() -> new Api(urls.stream().map(this::parse).toList(), given, caFile, timeoutMillis));
     }
 
     /** It asks only nodes that are running, since another cluster may have taken a stopped node's port. */
@@ -63,11 +77,23 @@ final class ClusterOptions {
             throw new UnreachableException("The cluster in %s is stopped. Start it with '%s up'"
                     .formatted(cluster.directory(), Tidewater.commandName()));
         }
-        return new Api(running, key != null ? key : cluster.plan().settings().get("auth.admin_key"), timeoutMillis);
+        return new Api(
+                running,
+                key != null ? key : cluster.plan().settings().get("auth.admin_key"),
+                cluster.plan().caFile(),
+                timeoutMillis);
     }
 
-    private static URI parse(String url) {
-        URI parsed = URI.create(url.contains("://") ? url : "http://" + url);
+    private static String read(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException e) {
+            throw new IllegalArgumentException("Cannot read the key file " + file, e);
+        }
+    }
+
+    private URI parse(String url) {
+        URI parsed = URI.create(url.contains("://") ? url : (caFile == null ? "http://" : "https://") + url);
         if (parsed.getHost() == null || !parsed.getScheme().matches("https?")) {
             throw new IllegalArgumentException("--url takes addresses such as http://127.0.0.1:7401, not " + url);
         }

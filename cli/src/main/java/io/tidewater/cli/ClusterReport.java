@@ -4,6 +4,7 @@ import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Roster;
 import io.tidewater.cli.output.TextTable;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,10 @@ final class ClusterReport {
         out.println();
         out.println("Open a SQL shell:  " + command + " sql" + where);
         out.println("See the console:   " + cluster.urlOf("n1") + "/");
+        if (Files.exists(directory.resolve("conf/admin.key"))) {
+            out.println("The admin key:     " + directory.resolve("conf/admin.key"));
+            out.println("The CA to trust:   " + cluster.plan().caFile());
+        }
         out.println("Stop the cluster:  " + command + " down" + where);
     }
 

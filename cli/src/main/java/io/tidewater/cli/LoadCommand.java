@@ -89,8 +89,7 @@ final class LoadCommand extends Subcommand {
         choose("--decimal", decimal, Map.of("point", Convention.POINT, "comma", Convention.COMMA))
                 .ifPresent(given::add);
         Target target = Bench.targetOf(cluster.api(0), null);
-        try (TidewaterClient client =
-                TidewaterClient.builder(target.addresses()).key(target.key()).build()) {
+        try (TidewaterClient client = target.newClient().build()) {
             new Loader(
                             client,
                             table,

@@ -42,6 +42,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             Bench.class,
             Check.class,
             ClusterCommand.class,
+            KeyCommand.class,
             NodeCommand.class,
             StoreCommand.class,
             CommandLine.HelpCommand.class

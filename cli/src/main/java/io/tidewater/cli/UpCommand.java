@@ -41,6 +41,11 @@ final class UpCommand extends Subcommand {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
     private Map<String, String> changes = new HashMap<>();
 
+    @Option(
+            names = "--secure",
+            description = "Make certificates and an admin key, and require TLS and keys from then on.")
+    private boolean secure;
+
     @Option(names = "--unset", paramLabel = "KEY", description = "Forget a setting that was given earlier.")
     private List<String> removals = new ArrayList<>();
 
@@ -63,6 +68,9 @@ final class UpCommand extends Subcommand {
                                 Objects.requireNonNullElse(nodes, Plan.VOTERS),
                                 Objects.requireNonNullElse(port, Plan.DEFAULT_PORT),
                                 changes)));
+        if (secure) {
+            cluster.secure();
+        }
         cluster.up(Deadline.afterMillis(timeoutMillis), err()::println);
         ClusterReport.printProcesses(cluster, out());
         ClusterReport.printNextSteps(cluster, directory, out());
@@ -79,10 +87,14 @@ final class UpCommand extends Subcommand {
         Map<String, String> settings = new HashMap<>(plan.settings());
         removals.forEach(settings::remove);
         settings.putAll(changes);
-        cluster.replan(Objects.requireNonNullElse(nodes, plan.nodes()), settings);
+
         List<String> running = plan.nodeIds().stream()
                 .filter(id -> cluster.pidOf(id).isPresent())
                 .toList();
+        if (secure && !(plan.usesTls() && plan.settings().containsKey("auth.admin_key")) && !running.isEmpty()) {
+            throw new IllegalArgumentException("All nodes must change to TLS together: run 'down' first");
+        }
+        cluster.replan(Objects.requireNonNullElse(nodes, plan.nodes()), settings);
         if (!settings.equals(plan.settings()) && !running.isEmpty()) {
             err().println("The new settings reach " + String.join(", ", running) + " after 'down' and 'up'.");
         }

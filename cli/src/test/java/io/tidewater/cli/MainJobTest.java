@@ -98,7 +98,8 @@ class MainJobTest {
     void theDemoFollowsAWriteAndFindsEveryAnswerRight() throws InterruptedException {
         StringWriter story = new StringWriter();
 
-        int exitCode = new Demo(new Target(cluster.nativeAddresses(), null, null), new PrintWriter(story)).run();
+        int exitCode =
+                new Demo(new Target(cluster.nativeAddresses(), null, false, null, null), new PrintWriter(story)).run();
 
         assertThat(story.toString()).containsSubsequence("accepted", "replicated", "durable", "1250", "matched");
         assertThat(exitCode).as(story.toString()).isZero();

@@ -80,7 +80,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public Api api(String nodeId) {
-        return new Api(List.of(processes.urlOf(nodeId)), api().key(), TIMEOUT_MILLIS);
+        return new Api(List.of(processes.urlOf(nodeId)), api().key(), api().caFile(), TIMEOUT_MILLIS);
     }
 
     public JsonNode sql(String sql, String... afterTokens) throws IOException {
@@ -100,6 +100,7 @@ public final class TestCluster implements AutoCloseable {
         var reply = Http.send(
                 HttpRequest.newBuilder(processes.urlOf(LocalCluster.STORE).resolve("/_faults"))
                         .PUT(HttpRequest.BodyPublishers.ofString(json)),
+                null,
                 HttpResponse.BodyHandlers.ofString());
         if (reply.statusCode() != 200) {
             throw new IOException(reply.body());

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Network;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** What the tables and producers of one client share: threads, connections, routes and memory. */
 final class Session implements AutoCloseable {
@@ -22,12 +24,18 @@ final class Session implements AutoCloseable {
     private final Nodes nodes;
     private final MemoryBudget memory;
 
-    Session(List<String> addresses, Hello hello, int writerThreads, long bufferBytes, Duration timeout) {
+    Session(
+            List<String> addresses,
+            Hello hello,
+            @Nullable SslContext tls,
+            int writerThreads,
+            long bufferBytes,
+            Duration timeout) {
         for (int thread = 0; thread < writerThreads; thread++) {
-            writers.add(new Links(newNetwork("tidewater-write"), hello, health));
+            writers.add(new Links(newNetwork("tidewater-write", tls), hello, health));
         }
         // Queries have their own thread, so that decoding a large result delays no acknowledgment.
-        nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call"), hello, health), health, timeout);
+        nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call", tls), hello, health), health, timeout);
         memory = new MemoryBudget(bufferBytes);
     }
 
@@ -60,8 +68,8 @@ final class Session implements AutoCloseable {
         nodes.abandonCalls();
     }
 
-    private Network newNetwork(String name) {
-        networks.add(new Network(name, 1));
+    private Network newNetwork(String name, @Nullable SslContext tls) {
+        networks.add(new Network(name, 1, tls));
         return networks.getLast();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.ClientProtocol;
@@ -8,6 +9,8 @@ import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Network;
+import io.tidewater.core.wire.Tls;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +119,7 @@ public final class TidewaterClient implements AutoCloseable {
     public static final class Builder {
         private final List<String> addresses;
         private @Nullable String key;
+        private @Nullable SslContext tls;
         private Duration timeout = Duration.ofSeconds(30);
         private long bufferBytes = 64 << 20;
         private int threads = 1;
@@ -129,6 +133,12 @@ public final class TidewaterClient implements AutoCloseable {
         /** The API key. A cluster on loopback needs none. */
         public Builder key(@Nullable String value) {
             key = value;
+            return this;
+        }
+
+        /** Uses TLS and verifies host names, with the authorities in a PEM file or, for null, the JDK's. */
+        public Builder tls(@Nullable Path caFile) {
+            tls = Tls.trusting(caFile);
             return this;
         }
 
@@ -155,7 +165,7 @@ public final class TidewaterClient implements AutoCloseable {
 
         /** Connections are opened when they are first needed. */
         public TidewaterClient build() {
-            return new TidewaterClient(new Session(addresses, Hello.ofClient(key), threads, bufferBytes, timeout));
+            return new TidewaterClient(new Session(addresses, Hello.ofClient(key), tls, threads, bufferBytes, timeout));
         }
 
         private static void require(boolean holds, String otherwise) {

@@ -53,7 +53,7 @@ final class FilesTable implements SystemTable {
     public Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
         return cluster.state().tables().values().stream()
                 .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table.name()))
+                .filter(table -> access.allows(Access.Right.READ, table))
                 .sorted(Comparator.comparing(TableDefinition::name))
                 .flatMap(table -> rows(table, deadline));
     }

@@ -6,6 +6,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
@@ -123,7 +124,8 @@ final class QueuedLogs implements PartitionLogs {
     }
 
     private @Nullable Problem check(String producer, long queueLimitBytes) {
-        if (ByteBufUtil.utf8Bytes(producer) > WriteRequest.MAX_PRODUCER_BYTES || hasLoneSurrogate(producer)) {
+        if (ByteBufUtil.utf8Bytes(ProducerNames.idOf(producer)) > WriteRequest.MAX_PRODUCER_BYTES
+                || hasLoneSurrogate(producer)) {
             return refusal(
                     ErrorCode.INVALID_REQUEST,
                     "A producer's name must be Unicode text of at most %d bytes"

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.lake.LakePart;
 import io.tidewater.log.LogPart;
@@ -10,10 +11,12 @@ import io.tidewater.objects.ObjectsPart;
 import io.tidewater.query.QueryPart;
 import io.tidewater.query.engine.EnginePart;
 import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.binary.NativeEndpoints;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.IcebergEndpoints;
+import io.tidewater.server.http.KeyEndpoints;
 import io.tidewater.server.http.OperatorEndpoints;
 import io.tidewater.server.http.SqlEndpoint;
 import io.tidewater.server.http.StageEndpoints;
@@ -62,6 +65,7 @@ public final class Node implements AutoCloseable {
     public static final List<Setting<?>> SETTINGS = Stream.of(
                     NodeSettings.ALL,
                     PostgresServer.SETTINGS,
+                    SecuritySettings.ALL,
                     ControlPart.SETTINGS,
                     LogPart.SETTINGS,
                     ObjectsPart.SETTINGS,
@@ -84,23 +88,28 @@ public final class Node implements AutoCloseable {
     private Node(Settings settings, Interposer interposer, ArrayDeque<AutoCloseable> started) {
         this.started = started;
         NodeSettings own = new NodeSettings(settings);
+        SecuritySettings security = new SecuritySettings(settings, own.isOnLoopback());
         Member self = own.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
         Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
                 .path();
-        String secret = settings.get(NodeSettings.SECRET);
-        Gatekeeper gatekeeper = new Gatekeeper(secret, settings.get(NodeSettings.ADMIN_KEY));
+
+        Gatekeeper gatekeeper = security.newGatekeeper();
 
         // Clients' sockets have threads of their own, so that thousands of them cannot delay replies between nodes.
         Network inbound = own(new Network("native", Math.ceilDiv(own.cores(), 4)));
-        Network outbound = own(new Network("peers", 1));
+        Network outbound = own(new Network("peers", 1, security.callingTls()));
         Network web = own(new Network("http", Math.ceilDiv(own.cores(), 8)));
         Dispatcher<SocketPeers.Caller> dispatcher = new Dispatcher<>(gatekeeper::admit);
-        SocketPeers peers = own(new SocketPeers(self.id(), secret.isEmpty() ? null : secret, outbound, dispatcher));
+        SocketPeers peers = own(new SocketPeers(self.id(), security.clusterSecret(), outbound, dispatcher));
         NodeContext context = new NodeContext(
                 self.id(), self.runId(), directory, own.cores(), own.memoryBytes(), settings, new Metrics(), peers);
         HttpRoutes routes = new HttpRoutes(gatekeeper);
-        inbound.listen(own.nativeAddress(), dispatcher::attach);
-        routes.listen(web, own.httpAddress(), own.memoryBytes() / 16);
+        Doorway nativeDoorway = security.newDoorway();
+        inbound.listen(own.nativeAddress(), channel -> {
+            nativeDoorway.enterWithTls(channel);
+            dispatcher.attach(channel);
+        });
+        routes.listen(web, own.httpAddress(), security.newDoorway(), own.memoryBytes() / 16);
 
         // The parts need one another in a circle, which these close once the later ones exist.
         CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();
@@ -112,6 +121,8 @@ public final class Node implements AutoCloseable {
         control = own(
                 ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
         Cluster cluster = control.cluster();
+        KeyRing keys = new KeyRing(control);
+        gatekeeper.consult(keys);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
         EnginePart engine = own(EnginePart.start(context, objects.cache()));
         LakePart lake = own(LakePart.start(
@@ -170,13 +181,15 @@ public final class Node implements AutoCloseable {
         new StageEndpoints(services, routes);
         new IcebergEndpoints(services, lake, routes);
         new OperatorEndpoints(self, control, context.metrics(), routes);
+        new KeyEndpoints(services, gatekeeper, keys, routes);
         ConsolePages.addTo(routes);
         Keys keys = Keys.ofAdmin(settings.get(NodeSettings.ADMIN_KEY));
         own(new PostgresServer(context, own.postgresAddress(), services, keys, Optional::empty));
         routes.markComplete();
         LOG.info(
-                "Node {} listens on http://{} and, for native clients, on {}",
+                "Node {} listens on {}://{} and, for native clients, on {}",
                 self.id(),
+                nativeDoorway.tls() == null ? "http" : "https",
                 self.httpAddress(),
                 self.nativeAddress());
     }

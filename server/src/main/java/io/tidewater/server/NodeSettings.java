@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The settings that say who a node is and who may talk to it. */
+/** The settings that say who and where a node is. */
 final class NodeSettings {
     static final Setting<String> ID = Setting.text("node.id", "", "The node's name, unique in the cluster. Required");
     static final Setting<String> DIRECTORY =
@@ -31,15 +31,8 @@ final class NodeSettings {
             "node.memory",
             "0",
             "The memory that budgets are sized for, heap included; 0 means 2.5 times the largest heap");
-    static final Setting<String> SECRET =
-            Setting.text("cluster.secret", "", "What nodes show one another. Required beyond loopback");
-    static final Setting<String> ADMIN_KEY = Setting.text(
-            "auth.admin_key",
-            "",
-            "An API key with every right. Once set, every client needs a key. Required beyond loopback");
 
-    static final List<Setting<?>> ALL =
-            List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY, SECRET, ADMIN_KEY);
+    static final List<Setting<?>> ALL = List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY);
 
     private final Settings settings;
 
@@ -55,19 +48,14 @@ final class NodeSettings {
         if (host == null) {
             throw new IllegalArgumentException("node.host names no known address: " + settings.get(HOST));
         }
-        if (!host.isLoopbackAddress()
-                && (settings.get(SECRET).isEmpty() || settings.get(ADMIN_KEY).isEmpty())) {
-            throw new IllegalArgumentException(
-                    "A node listens beyond loopback only with credentials: set cluster.secret and auth.admin_key");
-        }
         if (host.isAnyLocalAddress() && settings.get(ADVERTISED_HOST).isEmpty()) {
             throw new IllegalArgumentException(
                     "Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST));
         }
-        // Otherwise a client could skip its key by claiming to be a node.
-        if (settings.get(SECRET).isEmpty() && !settings.get(ADMIN_KEY).isEmpty()) {
-            throw new IllegalArgumentException("auth.admin_key protects nothing without cluster.secret: set both");
-        }
+    }
+
+    boolean isOnLoopback() {
+        return listenAddress(0).getAddress().isLoopbackAddress();
     }
 
     InetSocketAddress httpAddress() {

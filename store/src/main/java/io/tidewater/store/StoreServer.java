@@ -22,6 +22,12 @@ public final class StoreServer implements AutoCloseable {
 
     public record Options(
             Path directory, InetSocketAddress address, String bucket, String accessKey, String secretKey) {
+        /** Leaves the keys out. */
+        @Override
+        public String toString() {
+            return "%s at %s".formatted(directory, address);
+        }
+
         public Options {
             if (address.isUnresolved()) {
                 throw new IllegalArgumentException("Unknown host " + address.getHostString());

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls a cluster over HTTP, through a node that serves. It never repeats a request, since that might repeat a write.
  *
+ * @param caFile the authorities to trust for HTTPS, if not the JDK's
  * @param timeoutMillis what the node is given for each call
  */
-public record Api(List<URI> nodes, @Nullable String key, long timeoutMillis) {
+public record Api(
+        List<URI> nodes, @Nullable String key, @Nullable Path caFile, long timeoutMillis) {
     /** Time for the node's own TIMEOUT error, which says more, to arrive first. */
     private static final long GRACE_MILLIS = 5_000;
 
@@ -52,17 +55,29 @@ public record Api(List<URI> nodes, @Nullable String key, long timeoutMillis) {
     /** The first node that serves, or else one that can at least say why it does not. */
     public URI choose() {
         URI fallback = null;
+        String hint = "Is the cluster up?";
         for (URI node : nodes) {
-            Health health = Health.of(node.resolve("/health"));
+            Health health = healthOf(node);
             if (health.serves()) {
                 return node;
             }
             fallback = health.answers() ? node : fallback;
+            hint = health.body().path("waiting_for").asText(hint);
         }
         if (fallback == null) {
-            throw new UnreachableException("No node answers at " + nodes + ". Is the cluster up?");
+            throw new UnreachableException("No node answers at " + nodes + ". " + hint);
         }
         return fallback;
+    }
+
+    public Health healthOf(URI node) {
+        return Health.of(node.resolve("/health"), caFile);
+    }
+
+    /** Leaves the key out. */
+    @Override
+    public String toString() {
+        return nodes.toString();
     }
 
     private HttpResponse<InputStream> send(HttpRequest.Builder request) throws IOException {
@@ -71,6 +86,7 @@ public record Api(List<URI> nodes, @Nullable String key, long timeoutMillis) {
         }
         var reply = Http.send(
                 request.timeout(Duration.ofMillis(timeoutMillis + GRACE_MILLIS)),
+                caFile,
                 HttpResponse.BodyHandlers.ofInputStream());
         if (reply.statusCode() != 200) {
             try (InputStream body = reply.body()) {

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a process says of itself.
@@ -17,10 +20,13 @@ import java.util.Optional;
 public record Health(int status, JsonNode body) {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-    public static Health of(URI page) {
+    public static Health of(URI page, @Nullable Path caFile) {
         try {
-            var reply = Http.send(HttpRequest.newBuilder(page).timeout(TIMEOUT), HttpResponse.BodyHandlers.ofString());
+            var reply = Http.send(
+                    HttpRequest.newBuilder(page).timeout(TIMEOUT), caFile, HttpResponse.BodyHandlers.ofString());
             return new Health(reply.statusCode(), Http.parseLeniently(reply.body()));
+        } catch (SSLException e) {
+            return new Health(0, Api.object().put("waiting_for", "TLS failed: " + e.getMessage()));
         } catch (IOException _) {
             return new Health(0, MissingNode.getInstance());
         }

@@ -76,6 +76,12 @@ record ClusterFolder(Path root) {
         return file;
     }
 
+    Path saveSecret(String name, String content) throws IOException {
+        Path file = root.resolve("conf/" + name);
+        replace(file, content.strip());
+        return file;
+    }
+
     /** Keeps two commands from starting the same process, or from losing each other's entries. */
     void locked(Change change) {
         // A file lock belongs to the whole JVM, so its threads take turns first.

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.cli.api.Health;
 import io.tidewater.core.Deadline;
+import io.tidewater.server.auth.Certificates;
+import io.tidewater.server.auth.Secrets;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -94,13 +99,36 @@ public final class LocalCluster {
         });
     }
 
+    /** Adds whichever of a certificate, a cluster secret and an admin key the settings lack, and closes the folder to others. */
+    public void secure() {
+        folder.locked(() -> {
+            Files.setPosixFilePermissions(directory(), PosixFilePermissions.fromString("rwx------"));
+            Map<String, String> settings = new HashMap<>(plan().settings());
+            if (!plan().usesTls()) {
+                Certificates made = Certificates.issue(List.of(Plan.HOST, "localhost"));
+                settings.put(
+                        "tls.ca_file",
+                        folder.saveSecret("ca.pem", made.authority()).toString());
+                settings.put(
+                        "tls.certificate_file",
+                        folder.saveSecret("node.pem", made.certificate()).toString());
+                settings.put(
+                        "tls.key_file",
+                        folder.saveSecret("node.key", made.privateKey()).toString());
+            }
+            settings.putIfAbsent("cluster.secret", Secrets.random());
+            folder.saveSecret("admin.key", settings.computeIfAbsent("auth.admin_key", _ -> Secrets.random()));
+            folder.save(plan().with(plan().nodes(), settings));
+        });
+    }
+
     public Roster roster() {
         return folder.roster();
     }
 
-    /** The store, and then the nodes. */
+    /** The store, if the cluster has its own, and then the nodes. */
     public List<String> names() {
-        return Stream.concat(Stream.of(STORE), plan().nodeIds().stream()).toList();
+        return Stream.concat(ownStore().stream(), plan().nodeIds().stream()).toList();
     }
 
     public Path stateOf(String name) {
@@ -118,16 +146,18 @@ public final class LocalCluster {
 
     public URI urlOf(String name) {
         return URI.create(
-                name.equals(STORE) ? plan().storeUrl() : "http://" + Plan.HOST + ":" + plan().firstPortOf(name));
+                name.equals(STORE)
+                        ? plan().storeUrl()
+                        : (plan().usesTls() ? "https://" : "http://") + Plan.HOST + ":" + plan().firstPortOf(name));
     }
 
     public Health healthOf(String name) {
-        return Health.of(urlOf(name).resolve(name.equals(STORE) ? "/_faults" : "/health"));
+        return Health.of(urlOf(name).resolve(name.equals(STORE) ? "/_faults" : "/health"), plan().caFile());
     }
 
     /** Starts whichever processes are not running, and returns when all serve. */
     public void up(Deadline deadline, Consumer<String> progress) {
-        up(List.of(STORE), deadline, progress);
+        up(ownStore(), deadline, progress);
         up(plan().nodeIds(), deadline, progress);
     }
 
@@ -221,6 +251,10 @@ public final class LocalCluster {
         } catch (IOException e) {
             return e.toString();
         }
+    }
+
+    private List<String> ownStore() {
+        return plan().hasOwnStore() ? List.of(STORE) : List.of();
     }
 
     private void startAtMostOnce(String name, Set<String> started) {

@@ -1,13 +1,14 @@
 package io.tidewater.cli.local;
 
-import java.security.SecureRandom;
-import java.util.HexFormat;
+import io.tidewater.server.auth.Secrets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a local cluster consists of. The store has the first port, and each node has the next four.
@@ -23,7 +24,7 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
 
     private static final int FORMAT = 1;
     private static final int MAX_PORT = 65_535;
-    private static final SecureRandom RANDOM = new SecureRandom();
+
     private static final Set<String> RESERVED =
             Set.of("node.id", "node.dir", "node.host", "node.advertised_host", "node.port", "cluster.voters");
 
@@ -48,7 +49,7 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
 
     /** A plan with fresh keys for the store. */
     public static Plan of(int nodes, int port, Map<String, String> settings) {
-        return new Plan(FORMAT, nodes, port, settings, randomHex(10), randomHex(20));
+        return new Plan(FORMAT, nodes, port, settings, Secrets.randomHex(10), Secrets.randomHex(20));
     }
 
     /** A plan on ports that are free at this moment. */
@@ -73,6 +74,25 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
 
     public List<String> nodeIds() {
         return IntStream.rangeClosed(1, nodes).mapToObj(number -> "n" + number).toList();
+    }
+
+    /** False if the operator has named another store, and then the stand-in does not run. */
+    public boolean hasOwnStore() {
+        return !settings.containsKey("store.url");
+    }
+
+    public boolean usesTls() {
+        return settings.containsKey("tls.certificate_file");
+    }
+
+    public @Nullable Path caFile() {
+        return settings.containsKey("tls.ca_file") ? Path.of(settings.get("tls.ca_file")) : null;
+    }
+
+    /** Leaves out the settings and keys, which hold secrets. */
+    @Override
+    public String toString() {
+        return "%d nodes from port %d".formatted(nodes, port);
     }
 
     String storeUrl() {
@@ -106,11 +126,5 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
         all.put("store.secret_key", secretKey);
         all.putAll(settings);
         return all;
-    }
-
-    private static String randomHex(int lengthBytes) {
-        byte[] bytes = new byte[lengthBytes];
-        RANDOM.nextBytes(bytes);
-        return HexFormat.of().formatHex(bytes);
     }
 }

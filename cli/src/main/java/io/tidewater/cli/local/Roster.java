@@ -19,7 +19,12 @@ public record Roster(List<NodeEntry> nodes, @Nullable StoreEntry store) {
             @JsonProperty("native") String nativeAddress,
             String postgres) {}
 
-    public record StoreEntry(long pid, String url, String bucket, String accessKey, String secretKey) {}
+    public record StoreEntry(long pid, String url, String bucket, String accessKey, String secretKey) {
+        @Override
+        public String toString() {
+            return url;
+        }
+    }
 
     public Optional<NodeEntry> node(String id) {
         return nodes.stream().filter(node -> node.id().equals(id)).findFirst();

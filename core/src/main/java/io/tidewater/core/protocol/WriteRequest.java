@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.Level;
+import io.tidewater.core.ProducerNames;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 
@@ -52,6 +53,21 @@ public record WriteRequest(
                     ColumnBatch.of(ByteBufUtil.getBytes(in)));
         }
     };
+
+    /** This write, as the log remembers it for a principal. */
+    public WriteRequest by(String principal) {
+        return principal.isEmpty()
+                ? this
+                : new WriteRequest(
+                        tableId,
+                        partition,
+                        ProducerNames.of(principal, producer),
+                        sequence,
+                        generation,
+                        level,
+                        timeoutMillis,
+                        batch);
+    }
 
     public boolean hasProducer() {
         return !producer.isEmpty();

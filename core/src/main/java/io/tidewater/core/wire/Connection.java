@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidewater.core.ErrorCode;
@@ -13,6 +14,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,7 @@ public final class Connection implements AutoCloseable {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final AtomicInteger lastCall = new AtomicInteger();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile @Nullable Problem closeReason;
 
     // Owned by the event loop.
     private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
@@ -60,7 +64,6 @@ public final class Connection implements AutoCloseable {
     private boolean welcomed;
     private boolean probing;
     private long heardNanos = System.nanoTime();
-    private @Nullable Problem closeReason;
 
     /** Starts to connect. Calls may be made at once. */
     public Connection(Network network, InetSocketAddress address, Hello hello) {
@@ -123,6 +126,11 @@ public final class Connection implements AutoCloseable {
 
     public boolean isOpen() {
         return channel.isOpen();
+    }
+
+    /** Why the other end, or its certificate, was the cause of the closing, if it was. */
+    public @Nullable Problem closeReason() {
+        return closeReason;
     }
 
     public CompletableFuture<Void> whenClosed() {
@@ -270,6 +278,12 @@ public final class Connection implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof SSLException failure
+                    && (failure instanceof NotSslRecordException
+                            || failure.getCause() instanceof CertificateException)) {
+                String why = failure instanceof NotSslRecordException ? "it does not speak TLS" : failure.getMessage();
+                closeReason = Problem.of(ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), why));
+            }
             context.close();
         }
     }

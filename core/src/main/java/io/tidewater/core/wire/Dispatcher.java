@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,8 +124,15 @@ public final class Dispatcher<C> {
                             "This node speaks protocol %d, not %d"
                                     .formatted(Hello.PROTOCOL_VERSION, hello.protocolVersion()));
                 }
-                caller = admit.apply(hello);
+                Doorway.requireTls(context.channel());
+                C admitted = admit.apply(hello);
                 fromNode = hello.nodeId() != null;
+                if (fromNode) {
+                    Doorway.welcomeNode(context.channel());
+                } else {
+                    Doorway.welcome(context.channel());
+                }
+                caller = admitted;
                 decoder.allowFullSize();
             }
             context.writeAndFlush(
@@ -184,7 +192,9 @@ public final class Dispatcher<C> {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof IOException || !context.channel().isActive()) {
+            if (cause instanceof IOException
+                    || cause.getCause() instanceof SSLException
+                    || !context.channel().isActive()) {
                 context.close();
                 return;
             }

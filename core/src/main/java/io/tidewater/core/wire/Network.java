@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that run sockets: on epoll where there is one, and on Java's selectors elsewhere. */
 public final class Network implements AutoCloseable {
@@ -29,8 +31,15 @@ public final class Network implements AutoCloseable {
 
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
+    private final @Nullable SslContext tls;
 
     public Network(String name, int threads) {
+        this(name, threads, null);
+    }
+
+    /** With {@code tls}, the connections that it makes use it. */
+    public Network(String name, int threads, @Nullable SslContext tls) {
+        this.tls = tls;
         loops = new MultiThreadIoEventLoopGroup(
                 threads,
                 new DefaultThreadFactory(name, true),
@@ -74,7 +83,13 @@ public final class Network implements AutoCloseable {
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
-                .handler(initializer(setUp))
+                .handler(initializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline()
+                                .addLast(tls.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+                    }
+                    setUp.accept(channel);
+                }))
                 .connect(address);
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
+import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -149,7 +150,9 @@ public final class LogNode {
 
     public void status(StatusRequest request, Call<WriteStatus> call) {
         Table table = partitions.table(request.tableId());
-        int partition = table == null ? 0 : PartitionId.ofProducer(request.producer(), table.partitions.length);
+        int partition = table == null
+                ? 0
+                : PartitionId.ofProducer(ProducerNames.idOf(request.producer()), table.partitions.length);
         Leadership leadership = serving(request.tableId(), partition, call, true);
         if (leadership != null) {
             sequencer.status(leadership, request, call);

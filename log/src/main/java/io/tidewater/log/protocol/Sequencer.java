@@ -5,6 +5,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
+import io.tidewater.core.ProducerNames;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -186,7 +187,8 @@ final class Sequencer {
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
     private static Problem conflict(WriteRequest request, Producer producer) {
-        String write = "Sequence %d of producer '%s' ".formatted(request.sequence(), request.producer());
+        String write =
+                "Sequence %d of producer '%s' ".formatted(request.sequence(), ProducerNames.idOf(request.producer()));
         long next = producer.nextSequence();
         if (request.generation() < producer.generation()) {
             String why = "has generation %d, but a status call has raised that to %d"
@@ -240,7 +242,7 @@ final class Sequencer {
         String message =
                 "Producer '%s' is new, but a partition remembers at most %,d, and node %s at most %,d by its memory. "
                         .formatted(
-                                name,
+                                ProducerNames.idOf(name),
                                 MAX_PRODUCERS,
                                 local.nodeId(),
                                 local.limits().producers());

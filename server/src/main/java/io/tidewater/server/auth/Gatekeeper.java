@@ -13,40 +13,61 @@ import org.jspecify.annotations.Nullable;
 /** Checks the secret that other nodes give and the keys that clients give. */
 public final class Gatekeeper {
     private final String clusterSecret;
-    private final String adminKey;
+    private final @Nullable KeyHashes adminKey;
+    private volatile @Nullable KeyRing ring;
 
     /** An empty secret or key lets everyone in, which a node allows only on loopback. */
     public Gatekeeper(String clusterSecret, String adminKey) {
         this.clusterSecret = clusterSecret;
-        this.adminKey = adminKey;
+        this.adminKey = adminKey.isEmpty() ? null : KeyHashes.of(adminKey);
+    }
+
+    /** The ports open before the controller starts, and until then only the admin key is known. */
+    public void consult(KeyRing keys) {
+        ring = keys;
     }
 
     public boolean requiresKey() {
-        return !adminKey.isEmpty();
+        return adminKey != null;
     }
 
     public Access admitClient(@Nullable String key) {
-        if (!matches(adminKey, key)) {
-            throw new TidewaterException(
-                    ErrorCode.UNAUTHENTICATED,
-                    key == null ? "This cluster needs an API key" : "This API key is not valid");
+        if (adminKey == null || (key != null && adminKey.proves(key))) {
+            return Access.ALL;
         }
-        return Access.ALL;
+        if (key == null) {
+            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This cluster needs an API key");
+        }
+        KeyRing keys = knownKeys();
+        ApiKey found = keys.findByText(key);
+        if (found == null) {
+            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
+        }
+        return new KeyAccess(keys, found);
     }
 
     public SocketPeers.Caller admit(Hello hello) {
         if (hello.nodeId() == null) {
             return new SocketPeers.Caller("", admitClient(hello.secret()));
         }
-        if (!matches(clusterSecret, hello.secret())) {
+        if (!isClusterSecret(hello.secret())) {
             throw new TidewaterException(
                     ErrorCode.UNAUTHENTICATED, "Node %s has another cluster.secret".formatted(hello.nodeId()));
         }
         return new SocketPeers.Caller(hello.nodeId(), Access.ALL);
     }
 
-    private static boolean matches(String expected, @Nullable String given) {
-        return expected.isEmpty()
-                || (given != null && MessageDigest.isEqual(given.getBytes(UTF_8), expected.getBytes(UTF_8)));
+    /** A client gives up on UNAUTHENTICATED, so a node that has not heard the keys yet must not say that. */
+    private KeyRing knownKeys() {
+        KeyRing keys = ring;
+        if (keys == null || keys.clusterState().incarnation() == 0) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node is starting, and knows only the admin key");
+        }
+        return keys;
+    }
+
+    private boolean isClusterSecret(@Nullable String given) {
+        return clusterSecret.isEmpty()
+                || (given != null && MessageDigest.isEqual(given.getBytes(UTF_8), clusterSecret.getBytes(UTF_8)));
     }
 }

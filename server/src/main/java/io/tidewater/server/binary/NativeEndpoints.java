@@ -11,13 +11,13 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.stage.Stages;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.SocketPeers;
-import io.tidewater.spi.sql.Access;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,30 +29,25 @@ public final class NativeEndpoints {
     private static final long ROUTE_TIMEOUT_MILLIS = 2_000;
 
     private final Services services;
+    private final Dispatcher<SocketPeers.Caller> dispatcher;
     private final Cursors cursors = new Cursors();
 
     public NativeEndpoints(Services services, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
         this.services = services;
-        dispatcher.serve(ClientProtocol.WRITE, this::write);
-        dispatcher.serve(ClientProtocol.ROUTE, this::route);
-        dispatcher.serve(
+        this.dispatcher = dispatcher;
+        serve(ClientProtocol.WRITE, this::write);
+        serve(ClientProtocol.ROUTE, this::route);
+        serve(
                 ClientProtocol.STATUS,
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
-                        .thenCompose(table -> {
-                            caller.access()
-                                    .require(
-                                            Access.Right.WRITE,
-                                            table.definition().name());
-                            return services.writes().status(table.definition(), request);
-                        }));
-        dispatcher.serve(
+                        .thenCompose(table -> services.writes().status(table.definition(), request, caller.access())));
+        serve(
                 ClientProtocol.QUERY,
                 (request, caller) -> services.workers()
                         .query(() -> cursors.first(services.sql().execute(request, caller.access()))));
-        dispatcher.serve(
-                ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
-        dispatcher.serve(
+        serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
+        serve(
                 ClientProtocol.WAIT,
                 (request, caller) -> services.stages()
                         .await(
@@ -61,14 +56,26 @@ public final class NativeEndpoints {
                                 caller.access(),
                                 Deadline.afterMillis(request.timeoutMillis()))
                         .thenApply(_ -> Empty.VALUE));
-        dispatcher.serve(ClientProtocol.WATERMARKS, (request, caller) -> {
+        serve(ClientProtocol.WATERMARKS, (request, caller) -> {
             Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
             return services.tables().byName(request.table(), deadline).thenCompose(table -> {
                 Stages.requireAnyRight(caller.access(), table.definition());
                 return services.stages().watermarks(table.definition().id(), deadline);
             });
         });
-        dispatcher.serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
+        serve(ClientProtocol.USAGE, (_, _) -> reports.usage());
+    }
+
+    /** A connection outlives its greeting, so each request needs the key to be good still. */
+    private <Q, R> void serve(Method<Q, R> method, Dispatcher.Handler<Q, R, SocketPeers.Caller> handler) {
+        dispatcher.serve(method, (request, caller) -> {
+            try {
+                caller.access().requireValid();
+            } catch (TidewaterException e) {
+                throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
+            }
+            return handler.handle(request, caller);
+        });
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {
@@ -85,8 +92,7 @@ public final class NativeEndpoints {
                         throw problem.withOutcome(Outcome.NOT_WRITTEN).toException();
                     });
         }
-        caller.access().require(Access.Right.WRITE, table.definition().name());
-        return services.writes().writeHere(table.definition(), request);
+        return services.writes().writeHere(table.definition(), request, caller.access());
     }
 
     private CompletableFuture<TableRoute> route(TableRoute.Request request, SocketPeers.Caller caller) {

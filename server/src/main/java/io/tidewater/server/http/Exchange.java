@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Doorway;
 import io.tidewater.spi.sql.Access;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -148,6 +149,10 @@ public final class Exchange {
         channel.close();
     }
 
+    Channel channel() {
+        return channel;
+    }
+
     void grant(Access granted) {
         access = granted;
     }
@@ -197,6 +202,8 @@ public final class Exchange {
 
     private HttpResponse withHeaders(HttpResponse response, String contentType) {
         response.headers().add(answerHeaders).set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        // A stranger's connection is about to be dropped, so it must not be kept for another request.
+        keepAlive &= !Doorway.isStranger(channel);
         HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
         return response;
     }
@@ -232,6 +239,7 @@ public final class Exchange {
 
         /** Sends what has been written, now. */
         public void push() throws IOException {
+            access.requireValid();
             if (!streaming) {
                 streaming = true;
                 HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);

@@ -9,6 +9,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Gatekeeper;
 import java.io.IOException;
@@ -66,14 +67,18 @@ public final class HttpRoutes {
     }
 
     /** Serves on the address. Request bodies in memory never take more than the budget. */
-    public Channel listen(Network network, InetSocketAddress address, long bodyBudgetBytes) {
+    public Channel listen(Network network, InetSocketAddress address, Doorway doorway, long bodyBudgetBytes) {
         Semaphore budget = new Semaphore(Math.clamp(bodyBudgetBytes, HttpConnection.MAX_BODY_BYTES, Integer.MAX_VALUE));
-        return network.listen(address, channel -> HttpConnection.attach(channel, this, budget));
+        return network.listen(address, channel -> {
+            doorway.enterWithTls(channel);
+            HttpConnection.attach(channel, this, budget);
+        });
     }
 
     /** Decides from the headers alone, so that a stranger's body is never kept. */
     void admit(Exchange exchange) {
         try {
+            Doorway.requireTls(exchange.channel());
             List<String> path = exchange.path();
             boolean open = routes.stream().anyMatch(route -> route.open() && route.matches(path));
             refuseOtherOrigins(exchange, open);
@@ -83,6 +88,7 @@ public final class HttpRoutes {
                         header.regionMatches(true, 0, "Bearer ", 0, 7)
                                 ? header.substring(7).strip()
                                 : null));
+                Doorway.welcome(exchange.channel());
             }
             exchange.queryParameters();
         } catch (TidewaterException e) {
@@ -107,6 +113,7 @@ public final class HttpRoutes {
     private void route(Exchange exchange) throws IOException {
         try {
             exchange.throwIfRefused();
+            exchange.access().requireValid();
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         }
@@ -150,7 +157,7 @@ public final class HttpRoutes {
         String origin = exchange.header(HttpHeaderNames.ORIGIN);
         String site = Objects.requireNonNullElse(exchange.header("sec-fetch-site"), "none");
         if (!isLoopback(host)
-                || (origin != null && !origin.equalsIgnoreCase("http://" + host))
+                || (origin != null && !origin.replaceFirst("^https?://", "").equalsIgnoreCase(host))
                 || !(open || site.equals("none") || site.equals("same-origin"))) {
             throw new TidewaterException(
                     ErrorCode.FORBIDDEN, "A cluster without keys does not answer web pages from other origins");

@@ -101,7 +101,7 @@ public final class IcebergEndpoints {
     private ObjectNode table(Exchange exchange, String name) {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
         TableDefinition table = services.tables().byName(name, deadline).join().definition();
-        exchange.access().require(Access.Right.READ, table.name());
+        exchange.access().require(Access.Right.READ, table);
         LakePart.Metadata metadata = lake.metadata(table.id(), deadline);
         ObjectNode body = Json.object()
                 .put("metadata-location", metadata.location())

@@ -85,7 +85,7 @@ public final class WriteEndpoints {
                 .byNameOrId(tableName, arguments.tableId(), deadline)
                 .join();
         TableDefinition table = placement.definition();
-        exchange.access().require(Access.Right.WRITE, table.name());
+        exchange.access().require(Access.Right.WRITE, table);
         ColumnBatch batch = decode(exchange, table.schema());
         int partition = producer.isEmpty()
                 ? services.writes().anyPartition(placement)
@@ -101,7 +101,8 @@ public final class WriteEndpoints {
                                 generation,
                                 level,
                                 deadline.remainingMillis(),
-                                batch));
+                                batch),
+                        exchange.access());
     }
 
     private ColumnBatch decode(Exchange exchange, Schema schema) {
@@ -131,7 +132,6 @@ public final class WriteEndpoints {
                 .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
                 .join()
                 .definition();
-        exchange.access().require(Access.Right.WRITE, table.name());
         WriteStatus status = services.writes()
                 .status(
                         table,
@@ -142,7 +142,8 @@ public final class WriteEndpoints {
                                 arguments.has("generation")
                                         ? (int) arguments.number("generation", Integer.MAX_VALUE - 1)
                                         : null,
-                                deadline.remainingMillis()))
+                                deadline.remainingMillis()),
+                        exchange.access())
                 .join();
         ObjectNode body = Json.object().put("state", status.written() ? "written" : "not_written");
         if (status.level() != null && status.token() != null) {

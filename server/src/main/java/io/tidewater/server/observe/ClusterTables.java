@@ -164,8 +164,7 @@ public final class ClusterTables {
 
     private Stream<TablePlacement> readable(Access access) {
         return cluster.state().tables().values().stream()
-                .filter(table ->
-                        access.allows(Access.Right.READ, table.definition().name()))
+                .filter(table -> access.allows(Access.Right.READ, table.definition()))
                 .sorted(Comparator.comparing(table -> table.definition().name()));
     }
 

@@ -150,8 +150,8 @@ public final class Stages implements Cuts {
 
     /** Both readers and writers of a table may know how far it has got. */
     public static void requireAnyRight(Access access, TableDefinition table) {
-        if (!access.allows(Access.Right.WRITE, table.name())) {
-            access.require(Access.Right.READ, table.name());
+        if (!access.allows(Access.Right.WRITE, table)) {
+            access.require(Access.Right.READ, table);
         }
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
+import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchCheck;
@@ -74,8 +75,9 @@ public final class WriteGateway implements RowWriter {
     }
 
     /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
-    public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest request) {
-        verify(table, request);
+    public CompletableFuture<WriteAck> writeHere(TableDefinition table, WriteRequest given, Access access) {
+        verify(table, given, access);
+        WriteRequest request = given.by(access.principal());
         if (request.level() != Level.DURABLE) {
             return logs.append(request);
         }
@@ -84,8 +86,9 @@ public final class WriteGateway implements RowWriter {
     }
 
     /** Writes through whichever node leads the partition, and follows it through a failover where that is safe. */
-    public CompletableFuture<WriteAck> write(TableDefinition table, WriteRequest request) {
-        verify(table, request);
+    public CompletableFuture<WriteAck> write(TableDefinition table, WriteRequest given, Access access) {
+        verify(table, given, access);
+        WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         return new Forwarding(request, deadline).run().thenCompose(ack -> reachLevel(ack, request.level(), deadline));
     }
@@ -96,7 +99,8 @@ public final class WriteGateway implements RowWriter {
             TablePlacement table = cluster.state().table(tableId);
             return write(
                     table.definition(),
-                    new WriteRequest(tableId, anyPartition(table), "", 0, 0, level, deadline.remainingMillis(), batch));
+                    new WriteRequest(tableId, anyPartition(table), "", 0, 0, level, deadline.remainingMillis(), batch),
+                    Access.ALL);
         } catch (TidewaterException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -114,14 +118,15 @@ public final class WriteGateway implements RowWriter {
         return chosen;
     }
 
-    public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request) {
+    public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
+        access.require(Access.Right.WRITE, table);
         if (request.producer().isEmpty()) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A status call needs a producer");
         }
         verifyProducer(request.producer(), request.sequence(), Objects.requireNonNullElse(request.generation(), 0));
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         int partition = PartitionId.ofProducer(request.producer(), table.partitionCount());
-        Settlement settlement = new Settlement(request, deadline);
+        Settlement settlement = new Settlement(request, access.principal(), deadline);
         return router.ask(
                         table.id(),
                         List.of(partition),
@@ -167,8 +172,9 @@ public final class WriteGateway implements RowWriter {
                 });
     }
 
-    private static void verify(TableDefinition table, WriteRequest request) {
+    private static void verify(TableDefinition table, WriteRequest request, Access access) {
         try {
+            access.require(Access.Right.WRITE, table);
             verifyProducer(request.producer(), request.sequence(), request.generation());
             boolean routed = request.hasProducer()
                     ? request.partition() == PartitionId.ofProducer(request.producer(), table.partitionCount())
@@ -188,6 +194,9 @@ public final class WriteGateway implements RowWriter {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
                     "A producer ID has at most %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+        }
+        if (producer.indexOf(ProducerNames.SEPARATOR) >= 0) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A producer ID cannot hold the character U+0000");
         }
         if (sequence < 0 || generation < 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "Sequences and generations start at 0");
@@ -285,10 +294,12 @@ public final class WriteGateway implements RowWriter {
     /** One status call on its way to the leader. */
     private final class Settlement {
         private final StatusRequest request;
+        private final String principal;
         private final Deadline deadline;
         private volatile @Nullable WriteStatus answer;
 
-        Settlement(StatusRequest request, Deadline deadline) {
+        Settlement(StatusRequest request, String principal, Deadline deadline) {
+            this.principal = principal;
             this.request = request;
             this.deadline = deadline;
         }
@@ -296,7 +307,7 @@ public final class WriteGateway implements RowWriter {
         CompletableFuture<List<Integer>> ask(String nodeId) {
             StatusRequest timed = new StatusRequest(
                     request.tableId(),
-                    request.producer(),
+                    ProducerNames.of(principal, request.producer()),
                     request.sequence(),
                     request.generation(),
                     deadline.remainingMillis());

@@ -19,9 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** {@link Peers} over the native port, with a connection for each node and lane in use. */
 public final class SocketPeers implements Peers, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SocketPeers.class);
+
     /** A caller on the native port. {@code nodeId} is empty for a client. */
     public record Caller(String nodeId, Access access) {}
 
@@ -38,6 +42,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Dispatcher<Caller> dispatcher;
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
+    private final Map<String, String> lastRefusals = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
 
     public SocketPeers(String nodeId, @Nullable String secret, Network network, Dispatcher<Caller> dispatcher) {
@@ -113,6 +118,13 @@ public final class SocketPeers implements Peers, AutoCloseable {
         nodes.forEach(this::reconnect);
     }
 
+    /** A wrong secret or certificate would otherwise look like a node that is down. Redials repeat it, so it is said once. */
+    private void logRefusal(String nodeId, @Nullable Problem reason) {
+        if (reason != null && !reason.message().equals(lastRefusals.put(nodeId, reason.message()))) {
+            LOG.warn("Cannot talk to node {}: {}", nodeId, reason.message());
+        }
+    }
+
     private @Nullable Connection connection(String nodeId, Method.Lane lane) {
         Line line = new Line(nodeId, lane);
         Dialled dialled = lines.get(line);
@@ -134,6 +146,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
                 .whenClosed()
                 .thenRunAsync(
                         () -> {
+                            logRefusal(line.nodeId(), fresh.connection().closeReason());
                             if (fresh.equals(lines.get(line))) {
                                 disconnectListeners.forEach(listener -> listener.accept(line.nodeId()));
                             }

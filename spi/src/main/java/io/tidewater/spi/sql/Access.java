@@ -2,6 +2,7 @@ package io.tidewater.spi.sql;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.Locale;
 
 /** What one caller may do. */
@@ -17,12 +18,35 @@ public interface Access {
     /** Views and indexes go by their table's name. The empty name stands for the cluster as a whole. */
     boolean allows(Right right, String table);
 
+    /** For a table that is at hand, whose name may meanwhile have passed to another. */
+    default boolean allows(Right right, TableDefinition table) {
+        return allows(right, table.name());
+    }
+
     default void require(Right right, String table) {
         if (!allows(right, table)) {
-            throw new TidewaterException(
-                    ErrorCode.FORBIDDEN,
-                    "This key has no %s right on %s"
-                            .formatted(right.name().toLowerCase(Locale.ROOT), table.isEmpty() ? "the cluster" : table));
+            throw refusal(right, table.isEmpty() ? "the cluster" : table);
         }
+    }
+
+    default void require(Right right, TableDefinition table) {
+        if (!allows(right, table)) {
+            throw refusal(right, table.name());
+        }
+    }
+
+    /** Fails with UNAUTHENTICATED once the caller's key is revoked. */
+    default void requireValid() {}
+
+    /** Whose producers the caller's are. See {@code ProducerNames}. */
+    default String principal() {
+        return "";
+    }
+
+    private TidewaterException refusal(Right right, String subject) {
+        requireValid();
+        return new TidewaterException(
+                ErrorCode.FORBIDDEN,
+                "This key has no %s right on %s".formatted(right.name().toLowerCase(Locale.ROOT), subject));
     }
 }

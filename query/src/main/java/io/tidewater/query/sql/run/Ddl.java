@@ -157,10 +157,9 @@ final class Ddl {
 
     private Optional<Entry> find(String name, boolean mayBeMissing, RunningQuery query) {
         Optional<Entry> entry = names.findKnown(name);
-        query.access()
-                .require(
-                        Access.Right.ADMIN,
-                        entry.map(found -> found.table().name()).orElse(name));
+        entry.ifPresentOrElse(
+                found -> query.access().require(Access.Right.ADMIN, found.table()),
+                () -> query.access().require(Access.Right.ADMIN, name));
         if (entry.isEmpty() && !mayBeMissing) {
             throw names.notFound(name, query.access());
         }

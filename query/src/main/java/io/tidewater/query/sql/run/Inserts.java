@@ -66,7 +66,7 @@ final class Inserts {
         Rows rows;
         try {
             table = target(insert, query.access(), query.deadline());
-            query.addTables(List.of(table.name()));
+            query.addTables(List.of(table));
             List<Column> columns = columns(insert, table);
             rows = PlainValues.read(
                             query.sql().substring(insert.start()),

@@ -54,7 +54,7 @@ final class Names {
     /** Fails with NOT_FOUND, or with FORBIDDEN if the caller lacks the right on the table. */
     Entry require(String name, Access access, Access.Right right, Deadline deadline) {
         Entry entry = find(name, deadline).orElseThrow(() -> notFound(name, access));
-        access.require(right, entry.table().name());
+        access.require(right, entry.table());
         return entry;
     }
 
@@ -82,7 +82,7 @@ final class Names {
     List<Entry> all(Access access) {
         return registered(cluster.state()).tables().values().stream()
                 .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table.name()))
+                .filter(table -> access.allows(Access.Right.READ, table))
                 .flatMap(Names::entries)
                 .sorted(Comparator.comparing(Entry::name, String.CASE_INSENSITIVE_ORDER))
                 .toList();

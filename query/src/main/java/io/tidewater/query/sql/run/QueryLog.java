@@ -10,6 +10,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ final class QueryLog implements AutoCloseable {
             String state,
             String sql,
             List<String> tables,
+            List<Long> tableIds,
             long startedMillis,
             long elapsedMicros,
             long rows,
@@ -130,11 +132,14 @@ final class QueryLog implements AutoCloseable {
                                 query.error())));
     }
 
-    /** A statement's text and errors can hold values of its tables. */
-    private static boolean maySee(Summary query, Access access) {
+    /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
+    private boolean maySee(Summary query, Access access) {
         return access.allows(Access.Right.ADMIN, "")
                 || (!query.tables().isEmpty()
-                        && query.tables().stream().allMatch(table -> access.allows(Access.Right.READ, table)));
+                        && query.tableIds().stream()
+                                .map(cluster.state().tables()::get)
+                                .allMatch(table ->
+                                        table != null && access.allows(Access.Right.READ, table.definition())));
     }
 
     private CompletableFuture<Summaries> inquire(String nodeId, String cancelId) {
@@ -181,7 +186,8 @@ final class QueryLog implements AutoCloseable {
                 query.id(),
                 query.state().name().toLowerCase(Locale.ROOT),
                 shorten(query.sql()),
-                query.tables(),
+                query.tables().stream().map(TableDefinition::name).distinct().toList(),
+                query.tables().stream().map(TableDefinition::id).toList(),
                 query.startedAt().toEpochMilli(),
                 query.elapsedMicros(),
                 query.rows(),

@@ -5,6 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,7 +38,7 @@ final class RunningQuery {
     private final Deque<Runnable> releases = new ArrayDeque<>();
 
     private volatile State state = State.PLANNING;
-    private volatile List<String> tables = List.of();
+    private volatile List<TableDefinition> tables = List.of();
     private volatile @Nullable TidewaterException failure;
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt) {
@@ -84,7 +85,7 @@ final class RunningQuery {
         return state;
     }
 
-    List<String> tables() {
+    List<TableDefinition> tables() {
         return tables;
     }
 
@@ -97,8 +98,8 @@ final class RunningQuery {
         return failure;
     }
 
-    synchronized void addTables(List<String> names) {
-        tables = Stream.concat(tables.stream(), names.stream()).distinct().toList();
+    synchronized void addTables(List<TableDefinition> more) {
+        tables = Stream.concat(tables.stream(), more.stream()).distinct().toList();
     }
 
     void addRows(long count) {

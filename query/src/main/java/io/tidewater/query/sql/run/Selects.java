@@ -77,7 +77,7 @@ final class Selects {
             Map<String, Entry> entries = lookUp(statement, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
-            query.addTables(tables.stream().map(TableDefinition::name).toList());
+            query.addTables(tables);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             sources = sources(
                     statement, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);

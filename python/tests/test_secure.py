@@ -1,0 +1,133 @@
+"""A cluster from `up --secure`, through the clients that people use."""
+
+import json
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import ROOT, Cluster, free_ports
+from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import ForbiddenError
+
+from tidewater import Client, TidewaterError
+
+
+class SecureCluster(Cluster):
+    @property
+    def urls(self) -> list[str]:
+        return [url.replace("http:", "https:") for url in super().urls]
+
+    @property
+    def ca_file(self) -> Path:
+        return self.directory / "conf/ca.pem"
+
+    def new_key(self, *arguments: str) -> str:
+        return self.run("key create", *arguments).strip()
+
+    def client(self, key: str | None) -> Client:
+        return Client(self.urls, key=key, ca_file=self.ca_file, timeout=120)
+
+
+@pytest.fixture(scope="module")
+def secure(tmp_path_factory):
+    started = SecureCluster(tmp_path_factory.mktemp("secure") / ".tidewater")
+    try:
+        started.run("up", "--secure", "--port", str(free_ports()))
+        yield started
+    finally:
+        started.run("down")
+
+
+@pytest.fixture
+def table(secure, table):
+    secure.run("sql", f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 3)")
+    return table
+
+
+def code_of(call) -> str:
+    with pytest.raises(TidewaterError) as refusal:
+        call()
+    return refusal.value.code
+
+
+def test_keys_are_made_used_and_revoked(secure, table):
+    key = secure.new_key("meters", "--write", table, "--read", table)
+    key_id = key.split("_")[1]
+    assert key_id in secure.run("key list")
+
+    with secure.client(key) as client:
+        ack = client.producer(table, "gateway").write([{"id": 1}], "durable")
+        assert client.query(f"FROM {table}", after=ack).to_dicts() == [{"id": 1}]
+        assert code_of(lambda: client.query(f"DROP TABLE {table}")) == "FORBIDDEN"
+        secure.run("key revoke", key_id)
+        assert code_of(lambda: client.query("SELECT 1")) == "UNAUTHENTICATED"
+    assert key_id not in secure.run("key list")
+
+
+def test_a_client_needs_tls_the_authority_and_a_key(secure):
+    key = (secure.directory / "conf/admin.key").read_text().strip()
+    plain = secure.urls[0].replace("https:", "http:")
+    for client, reason in [
+        (secure.client(None), "needs an API key"),
+        (Client(secure.urls, key=key), "certificate verify failed"),
+        (Client(plain, key=key), "takes only TLS"),
+    ]:
+        with client, pytest.raises(TidewaterError, match=reason):
+            client.query("SELECT 1")
+
+    curl = ["curl", "-sS", "--cacert", secure.ca_file, "-H", "@-", f"{secure.urls[0]}/v1/sql", "-d", '{"sql": "SELECT 7"}']
+    answer = subprocess.run(curl, input=f"Authorization: Bearer {key}", capture_output=True, text=True, check=True)
+    assert json.loads(answer.stdout)["rows"] == [[7]]
+
+
+def test_the_native_client_loads_a_file_by_url(secure, table, tmp_path):
+    (tmp_path / "key").write_text(secure.new_key("loader", "--write", table))
+    (tmp_path / "rows.csv").write_text("id\n1\n2\n")
+    load = [ROOT / "bin/tidewater", "load", table, tmp_path / "rows.csv", "--url", secure.urls[1]]
+    load += ["--key-file", tmp_path / "key"]
+
+    assert "TLS failed" in subprocess.run(load, capture_output=True, text=True).stderr
+    for _ in range(2):
+        subprocess.run([*load, "--ca-file", secure.ca_file], check=True)
+
+    with secure.client(secure.new_key("analyst", "--read", "*")) as client:
+        assert client.query(f"FROM {table} ORDER BY id").to_dicts() == [{"id": 1}, {"id": 2}]
+
+
+def test_the_iceberg_catalog_shows_only_what_a_key_may_read(secure, table, monkeypatch):
+    # The catalog's HTTP library lets these override the file that it is given.
+    for variable in ("REQUESTS_CA_BUNDLE", "CURL_CA_BUNDLE"):
+        monkeypatch.delenv(variable, raising=False)
+    secure.run("sql", f"CREATE TABLE {table}_hidden (id BIGINT) WITH (partitions = 1)")
+    catalog = load_catalog(
+        "secure",
+        type="rest",
+        uri=f"{secure.urls[2]}/iceberg",
+        token=secure.new_key("spark", "--read", table),
+        ssl={"cabundle": str(secure.ca_file)},
+    )
+
+    assert catalog.list_tables("default") == [("default", table)]
+    assert catalog.load_table(f"default.{table}").schema().find_field("id")
+    with pytest.raises(ForbiddenError):
+        catalog.load_table(f"default.{table}_hidden")
+
+
+def test_secrets_stay_in_files_that_only_the_owner_reads(secure, table):
+    key = secure.new_key("meters", "--admin", "*")
+    plan = json.loads((secure.directory / "conf/plan.json").read_text())
+    secrets = [key.split("_")[2], plan["secret_key"], plan["settings"]["auth.admin_key"], plan["settings"]["cluster.secret"]]
+    with secure.client(key) as client:
+        client.producer(table).write([{"id": 1}], "durable")
+        names = ("nodes", "tables", "columns", "queries", "watermarks", "files")
+        shown = [str(client.query(f"FROM system.{name}").to_dicts()).encode() for name in names]
+    shown += [Path(f"/proc/{process['pid']}/cmdline").read_bytes() for process in [*secure.record["nodes"], secure.record["store"]]]
+    for folder in ("logs", "store", "n1/control"):
+        files = [path for path in (secure.directory / folder).rglob("*") if path.is_file()]
+        assert files
+        shown += [path.read_bytes() for path in files]
+
+    assert not [text[:80] for text in shown for secret in secrets if secret.encode() in text]
+    for name in (".", "cluster.json", "conf/plan.json", "conf/n1.properties", "conf/node.key", "conf/admin.key"):
+        assert not (secure.directory / name).stat().st_mode & (stat.S_IRWXG | stat.S_IRWXO), name

@@ -1,0 +1,53 @@
+package io.tidewater.server.auth;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+
+/** The rights of one key. It looks the key up at every check, so a revocation reaches connections that are open. */
+final class KeyAccess implements Access {
+    /** Keys of this principal share the producers of the admin key, and those from before the cluster had keys. */
+    private static final String ADMIN_PRINCIPAL = "admin";
+
+    private final KeyRing ring;
+    private final ApiKey key;
+    private final String principal;
+
+    KeyAccess(KeyRing ring, ApiKey key) {
+        this.ring = ring;
+        this.key = key;
+        this.principal = key.principal().equals(ADMIN_PRINCIPAL) ? "" : key.principal();
+    }
+
+    @Override
+    public boolean allows(Right right, String table) {
+        return allows(
+                right,
+                ring.clusterState()
+                        .findTable(table)
+                        .map(found -> found.definition().id())
+                        .orElse(Grants.ALL_TABLES));
+    }
+
+    @Override
+    public boolean allows(Right right, TableDefinition table) {
+        return allows(right, table.id());
+    }
+
+    private boolean allows(Right right, long tableId) {
+        return key.grants().allow(right, tableId) && ring.find(key.id()) != null;
+    }
+
+    @Override
+    public void requireValid() {
+        if (ring.find(key.id()) == null) {
+            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key has been revoked");
+        }
+    }
+
+    @Override
+    public String principal() {
+        return principal;
+    }
+}

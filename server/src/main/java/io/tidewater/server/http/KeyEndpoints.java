@@ -1,0 +1,116 @@
+package io.tidewater.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.server.auth.ApiKey;
+import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.auth.Grants;
+import io.tidewater.server.auth.KeyRing;
+import io.tidewater.server.service.Services;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.sql.Access;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Creates, lists and revokes API keys. All three need the admin right on all tables. */
+public final class KeyEndpoints {
+    private static final String ALL_TABLES = "*";
+
+    private final Services services;
+    private final Gatekeeper gatekeeper;
+    private final KeyRing ring;
+
+    public KeyEndpoints(Services services, Gatekeeper gatekeeper, KeyRing ring, HttpRoutes routes) {
+        this.services = services;
+        this.gatekeeper = gatekeeper;
+        this.ring = ring;
+        routes.add("POST", "/v1/keys", (exchange, _) -> create(exchange));
+        routes.add("GET", "/v1/keys", (exchange, _) -> list(exchange));
+        routes.add("POST", "/v1/keys/revoke", (exchange, _) -> revoke(exchange));
+    }
+
+    private void create(Exchange exchange) throws IOException {
+        exchange.access().require(Access.Right.ADMIN, "");
+        if (!gatekeeper.requiresKey()) {
+            throw Arguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
+                    + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
+        }
+        Arguments arguments = Arguments.ofBody(exchange, "principal", "read", "write", "admin");
+        Deadline deadline = arguments.deadline();
+        // A name must mean the table that has it now.
+        services.cluster().refresh(deadline).join();
+        Grants grants = new Grants(
+                tableIds(arguments, "read", deadline),
+                tableIds(arguments, "write", deadline),
+                tableIds(arguments, "admin", deadline));
+        if (grants.read().isEmpty()
+                && grants.write().isEmpty()
+                && grants.admin().isEmpty()) {
+            throw Arguments.invalid("Give the key a right: name tables, or *, for read, write or admin");
+        }
+        KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, deadline);
+        exchange.setHeader("cache-control", "no-store");
+        Json.send(exchange, 200, describe(issued.key()).put("key", issued.text()));
+    }
+
+    private void list(Exchange exchange) {
+        exchange.access().require(Access.Right.ADMIN, "");
+        ObjectNode body = Json.object();
+        ArrayNode keys = body.putArray("keys");
+        ring.all().forEach(key -> keys.add(describe(key)));
+        Json.send(exchange, 200, body);
+    }
+
+    private void revoke(Exchange exchange) throws IOException {
+        exchange.access().require(Access.Right.ADMIN, "");
+        Arguments arguments = Arguments.ofBody(exchange, "id");
+        ring.revoke(arguments.text("id"), arguments.deadline());
+        Json.send(exchange, 200, Json.object().put("revoked", true));
+    }
+
+    private Set<Long> tableIds(Arguments arguments, String right, Deadline deadline) {
+        Set<Long> ids = new HashSet<>();
+        for (JsonNode name : arguments.list(right)) {
+            if (!name.isTextual()) {
+                throw Arguments.invalid("'%s' must be an array of table names".formatted(right));
+            }
+            ids.add(
+                    name.textValue().equals(ALL_TABLES)
+                            ? Grants.ALL_TABLES
+                            : services.tables()
+                                    .byName(name.textValue(), deadline)
+                                    .join()
+                                    .definition()
+                                    .id());
+        }
+        return ids;
+    }
+
+    /** Tables have their present names, and dropped ones are left out. */
+    private ObjectNode describe(ApiKey key) {
+        ObjectNode body = Json.object()
+                .put("id", key.id())
+                .put("principal", key.principal())
+                .put("created_at", Instant.ofEpochMilli(key.createdMillis()).toString());
+        Map<Long, TablePlacement> tables = services.cluster().state().tables();
+        for (Access.Right right : Access.Right.values()) {
+            ArrayNode names = body.putArray(right.name().toLowerCase(Locale.ROOT));
+            Set<Long> granted = key.grants().tablesWith(right);
+            if (granted.contains(Grants.ALL_TABLES)) {
+                names.add(ALL_TABLES);
+            }
+            tables.values().stream()
+                    .filter(table -> granted.contains(table.definition().id()))
+                    .map(table -> table.definition().name())
+                    .sorted()
+                    .forEach(names::add);
+        }
+        return body;
+    }
+}

@@ -1,0 +1,247 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.client.Producer;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.server.InProcessCluster.Answer;
+import io.tidewater.server.http.Json;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeysTest {
+    private static final String ADMIN = "the-admin-key";
+
+    private static InProcessCluster cluster;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of("auth.admin_key", ADMIN, "cluster.secret", "between-nodes"));
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void eachRightOpensItsOwnCallsOnItsOwnTable() {
+        createTables("mine", "theirs");
+        String reader = key("reader", "read", "mine");
+        String writer = key("writer", "write", "mine");
+        String owner = key("owner", "admin", "mine");
+        String token = write(ADMIN, "theirs", "p", 0).ok().get("token").asText();
+
+        for (String key : List.of(reader, writer, owner)) {
+            expect(!key.equals(writer), sql(key, "FROM mine"));
+            expect(!key.equals(writer), get(key, "/iceberg/v1/namespaces/default/tables/mine"));
+            expect(!key.equals(reader), sql(key, "INSERT INTO mine (id) VALUES (1)"));
+            expect(!key.equals(reader), write(key, "mine", "p", 0));
+            expect(!key.equals(reader), post(key, "/v1/tables/mine/status", Map.of("producer", "q", "sequence", 0)));
+            expect(key.equals(owner), sql(key, "ALTER TABLE mine ADD COLUMN note TEXT"));
+            expect(true, get(key, "/v1/tables/mine/watermarks"));
+            List.of(
+                            sql(key, "FROM theirs"),
+                            sql(key, "SELECT (SELECT max(id) FROM theirs)"),
+                            sql(key, "DROP TABLE theirs"),
+                            sql(key, "CREATE TABLE another (id BIGINT)"),
+                            sql(key, "CREATE MATERIALIZED VIEW peek AS SELECT id, count(*) FROM theirs GROUP BY id"),
+                            write(key, "theirs", "p", 1),
+                            get(key, "/v1/tables/theirs/watermarks"),
+                            get(key, "/iceberg/v1/namespaces/default/tables/theirs"),
+                            post(key, "/v1/wait", Map.of("tokens", token, "stage", "replicated")),
+                            get(key, "/v1/keys"),
+                            post(key, "/v1/keys", Map.of("principal", "me", "admin", List.of("*"))),
+                            post(key, "/v1/keys/revoke", Map.of("id", idOf(key))),
+                            post(key, "/v1/cluster/undrain", Map.of("node", "n1")))
+                    .forEach(answer -> expect(false, answer));
+            assertThat(sql(key, "FROM system.tables").ok().toString()).doesNotContain("theirs");
+        }
+        try (TidewaterClient client = cluster.client().key(reader).build()) {
+            assertThat(client.query("FROM mine")).hasSize(4);
+            assertFails(ErrorCode.FORBIDDEN, () -> client.query("FROM theirs"));
+            assertFails(ErrorCode.FORBIDDEN, () -> client.table("theirs"));
+            assertFails(ErrorCode.FORBIDDEN, () -> addRow(client, "mine", "p", 1L, null));
+        }
+    }
+
+    @Test
+    void aPrincipalsProducersAreItsOwnAndOutliveItsKeys() {
+        createTables("shared");
+        String first = key("alice", "write", "shared");
+        String other = key("bob", "write", "shared");
+        int partition = write(first, "shared", "p", 0).ok().get("partition").asInt();
+
+        JsonNode fence = post(other, "/v1/tables/shared/status", Map.of("producer", "p", "sequence", 1_000))
+                .ok();
+        assertThat(fence.get("next_sequence").asLong()).isZero();
+        write(ADMIN, "shared", "alice%00p", 1).error(400, "INVALID_REQUEST");
+        JsonNode unscoped = write(ADMIN, "shared", "p", 0).ok();
+        assertThat(unscoped.get("duplicate").asBoolean()).isFalse();
+        assertThat(unscoped.get("partition").asInt()).isEqualTo(partition);
+        write(first, "shared", "p", 1).ok();
+        write(first, "shared", "x".repeat(256), 0).ok();
+
+        String second = key("alice", "write", "shared");
+        revoke(first);
+        assertThat(write(second, "shared", "p", 1).ok().get("duplicate").asBoolean())
+                .isTrue();
+        assertThat(write(key("admin", "write", "shared"), "shared", "p", 0)
+                        .ok()
+                        .get("duplicate")
+                        .asBoolean())
+                .isTrue();
+        try (TidewaterClient client = cluster.client().key(second).build();
+                Producer producer = client.table("shared").producer("p")) {
+            assertThat(producer.nextSequence()).isEqualTo(2);
+            producer.add(2L);
+        }
+        assertThat(sql(ADMIN, "FROM shared").ok().get("rows")).hasSize(5);
+    }
+
+    @Test
+    void aRevocationReachesOpenConnectionsAndStreams() throws IOException, InterruptedException {
+        createTables("watched");
+        String key = key("guest", "admin", "watched");
+        try (TidewaterClient client = cluster.client().key(key).build();
+                HttpClient http = HttpClient.newHttpClient()) {
+            var table = client.table("watched");
+            Producer producer = table.producer("p");
+            producer.add(1L);
+            producer.flush().join();
+            assertThat(client.query("FROM watched")).hasSize(1);
+            var stream = http.send(
+                    as(key, 2, "/v1/tables/watched/watermarks/stream").build(), HttpResponse.BodyHandlers.ofInputStream());
+            assertThat(stream.statusCode()).isEqualTo(200);
+
+            revoke(key);
+
+            assertThatThrownBy(() -> stream.body().readAllBytes()).isInstanceOf(IOException.class);
+            assertFails(ErrorCode.UNAUTHENTICATED, () -> client.query("SELECT 1"));
+            producer.add(2L);
+            assertFails(ErrorCode.UNAUTHENTICATED, producer::close);
+        }
+        sql(key, "SELECT 1").error(401, "UNAUTHENTICATED");
+        assertThat(sql(ADMIN, "FROM watched").ok().get("rows")).hasSize(1);
+    }
+
+    @Test
+    void aRightFollowsItsTableAndNeverPassesToANamesake() {
+        createTables("open_data", "payroll");
+        String key = key("visitor", "read", "open_data");
+        sql(ADMIN, "INSERT INTO payroll VALUES (987654321)").ok();
+
+        sql(ADMIN, "ALTER TABLE open_data RENAME TO swapped").ok();
+        sql(ADMIN, "ALTER TABLE payroll RENAME TO open_data").ok();
+        sql(ADMIN, "ALTER TABLE swapped RENAME TO payroll").ok();
+
+        expect(false, sql(key, "FROM open_data"));
+        expect(true, sql(key, "FROM payroll"));
+        assertThat(sql(key, "SELECT sql FROM system.queries").ok().toString())
+                .contains("FROM payroll")
+                .doesNotContain("987654321");
+        sql(ADMIN, "DROP TABLE payroll").ok();
+        createTables("payroll");
+        expect(false, sql(key, "FROM payroll"));
+    }
+
+    @Test
+    void aKeyIsShownOnceAndMustBeGivenWhole() {
+        String key = key("auditor", "read", "*");
+        createTables("later");
+
+        expect(true, sql(key, "FROM later"));
+        assertThat(get(ADMIN, "/v1/keys").text()).contains(idOf(key)).doesNotContain(key.substring(20), "hashes");
+        for (String wrong : List.of(key.substring(0, key.length() - 1), key + "0", idOf(key), "between-nodes")) {
+            assertThat(sql(wrong, "SELECT 1").error(401, "UNAUTHENTICATED").toString())
+                    .doesNotContain(wrong);
+        }
+        assertThat(post(ADMIN, "/v1/keys/revoke", Map.of("id", key))
+                        .error(404, "NOT_FOUND")
+                        .toString())
+                .doesNotContain(key);
+        post(ADMIN, "/v1/keys", Map.of("principal", "nobody")).error(400, "INVALID_REQUEST");
+        post(ADMIN, "/v1/keys", Map.of("principal", "", "read", List.of("*"))).error(400, "INVALID_REQUEST");
+        post(ADMIN, "/v1/keys", Map.of("principal", "x", "read", List.of("typo"))).error(404, "NOT_FOUND");
+    }
+
+    private static void addRow(TidewaterClient client, String table, String producerId, Object... values) {
+        try (Producer producer = client.table(table).producer(producerId)) {
+            producer.add(values);
+        }
+    }
+
+    private static void createTables(String... names) {
+        for (String name : names) {
+            sql(ADMIN, "CREATE TABLE %s (id BIGINT) WITH (partitions = 7)".formatted(name))
+                    .ok();
+        }
+    }
+
+    private static String key(String principal, String right, String table) {
+        return post(ADMIN, "/v1/keys", Map.of("principal", principal, right, List.of(table)))
+                .ok()
+                .get("key")
+                .asText();
+    }
+
+    private static void revoke(String key) {
+        post(ADMIN, "/v1/keys/revoke", Map.of("id", idOf(key))).ok();
+    }
+
+    private static String idOf(String key) {
+        return key.substring(3, key.lastIndexOf('_'));
+    }
+
+    private static void expect(boolean allowed, Answer answer) {
+        assertThat(answer.status())
+                .as("%s: %s", answer.response().uri(), answer.text())
+                .isEqualTo(allowed ? 200 : 403);
+    }
+
+    private static void assertFails(ErrorCode code, ThrowingCallable call) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    private static Answer sql(String key, String sql) {
+        return post(key, "/v1/sql", Map.of("sql", sql));
+    }
+
+    private static Answer write(String key, String table, String producer, int sequence) {
+        return cluster.send(as(key, 1, "/v1/tables/%s/rows?producer=%s&sequence=%d".formatted(table, producer, sequence))
+                .header("Content-Type", "application/x-ndjson")
+                .POST(HttpRequest.BodyPublishers.ofString("{\"id\": %d}".formatted(sequence))));
+    }
+
+    private static Answer get(String key, String path) {
+        return cluster.send(as(key, 2, path));
+    }
+
+    /** Keys are made on one node and used on others. */
+    private static Answer post(String key, String path, Map<String, ?> body) {
+        return cluster.send(as(key, key.equals(ADMIN) ? 0 : 1, path)
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        Json.MAPPER.valueToTree(body).toString())));
+    }
+
+    private static HttpRequest.Builder as(String key, int node, String path) {
+        return cluster.request(node, path).header("Authorization", "Bearer " + key);
+    }
+}
