@@ -28,13 +28,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a connection must pass before its first request: TLS, the greeting's deadline, and the limit on clients. */
 class DoorwayTest {
-    private static final Method<Empty, Empty> PING = Method.of(50, "ping", Method.Lane.CONTROL, Empty.class, Empty.class);
+    private static final Method<Empty, Empty> PING =
+            Method.of(50, "ping", Method.Lane.CONTROL, Empty.class, Empty.class);
     private static final Hello CLIENT = Hello.ofClient("key");
     private static final long PATIENT_MILLIS = 120_000;
 
@@ -84,14 +86,15 @@ class DoorwayTest {
         Certificates certificates = Certificates.issue(List.of("127.0.0.1"));
         InetSocketAddress address = listen(new Doorway(serving(certificates), 10, 2_000));
         SslContext trust = trusting(certificates);
-        Connection[] greeted = new Connection[1];
-        InProcessCluster.eventually(() -> problemOf(greeted[0] = connect(address, trust, CLIENT)) == null);
+        AtomicReference<Connection> greeted = new AtomicReference<>();
+        InProcessCluster.eventually(
+                () -> problemOf(greeted.updateAndGet(_ -> connect(address, trust, CLIENT))) == null);
 
         try (Socket silent = new Socket(address.getAddress(), address.getPort())) {
             silent.setSoTimeout((int) PATIENT_MILLIS);
             assertThat(silent.getInputStream().read()).isEqualTo(-1);
         }
-        assertThat(problemOf(greeted[0])).isNull();
+        assertThat(problemOf(greeted.get())).isNull();
     }
 
     @Test
@@ -147,8 +150,9 @@ class DoorwayTest {
     private static Problem problemOf(Connection connection) {
         return connection
                 .call(PING, Empty.VALUE, PATIENT_MILLIS)
-                .handle((_, failure) ->
-                        failure == null ? null : TidewaterException.from(failure).problem())
+                .handle((_, failure) -> failure == null
+                        ? null
+                        : TidewaterException.from(failure).problem())
                 .join();
     }
 }

@@ -15,7 +15,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -126,7 +125,8 @@ class KeysTest {
             producer.flush().join();
             assertThat(client.query("FROM watched")).hasSize(1);
             var stream = http.send(
-                    as(key, 2, "/v1/tables/watched/watermarks/stream").build(), HttpResponse.BodyHandlers.ofInputStream());
+                    as(key, 2, "/v1/tables/watched/watermarks/stream").build(),
+                    HttpResponse.BodyHandlers.ofInputStream());
             assertThat(stream.statusCode()).isEqualTo(200);
 
             revoke(key);
@@ -177,7 +177,8 @@ class KeysTest {
                 .doesNotContain(key);
         post(ADMIN, "/v1/keys", Map.of("principal", "nobody")).error(400, "INVALID_REQUEST");
         post(ADMIN, "/v1/keys", Map.of("principal", "", "read", List.of("*"))).error(400, "INVALID_REQUEST");
-        post(ADMIN, "/v1/keys", Map.of("principal", "x", "read", List.of("typo"))).error(404, "NOT_FOUND");
+        post(ADMIN, "/v1/keys", Map.of("principal", "x", "read", List.of("typo")))
+                .error(404, "NOT_FOUND");
     }
 
     private static void addRow(TidewaterClient client, String table, String producerId, Object... values) {
@@ -225,9 +226,10 @@ class KeysTest {
     }
 
     private static Answer write(String key, String table, String producer, int sequence) {
-        return cluster.send(as(key, 1, "/v1/tables/%s/rows?producer=%s&sequence=%d".formatted(table, producer, sequence))
-                .header("Content-Type", "application/x-ndjson")
-                .POST(HttpRequest.BodyPublishers.ofString("{\"id\": %d}".formatted(sequence))));
+        return cluster.send(
+                as(key, 1, "/v1/tables/%s/rows?producer=%s&sequence=%d".formatted(table, producer, sequence))
+                        .header("Content-Type", "application/x-ndjson")
+                        .POST(HttpRequest.BodyPublishers.ofString("{\"id\": %d}".formatted(sequence))));
     }
 
     private static Answer get(String key, String path) {

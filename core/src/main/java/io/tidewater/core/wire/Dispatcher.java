@@ -13,6 +13,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -208,7 +209,7 @@ public final class Dispatcher<C> {
 
     private static <Q> Q decode(Method<Q, ?> method, ByteBuf payload) {
         try {
-            return method.request().decode(payload);
+            return Objects.requireNonNull(method.request().decode(payload), "it is empty");
         } catch (RuntimeException e) {
             throw Problem.of(
                             ErrorCode.INVALID_REQUEST,

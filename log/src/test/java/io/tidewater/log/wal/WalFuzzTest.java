@@ -85,7 +85,8 @@ class WalFuzzTest {
         List<String> entries = new ArrayList<>();
         try (FileDisk disk = new FileDisk(folder, _ -> {})) {
             new Wal(disk, SEGMENT_BYTES, new SplittableRandom(1))
-                    .replay((type, _, payload) -> entries.add(type + HexFormat.of().formatHex(payload.toArray(JAVA_BYTE))));
+                    .replay((type, _, payload) ->
+                            entries.add(type + HexFormat.of().formatHex(payload.toArray(JAVA_BYTE))));
         }
         return entries;
     }
