@@ -40,7 +40,9 @@ class Cluster:
 
     def run(self, command: str, *arguments: str) -> str:
         done = subprocess.run(
-            [ROOT / "bin/tidewater", *command.split(), "--dir", self.directory, *arguments], capture_output=True, text=True
+            [ROOT / "bin/tidewater", *command.split(), "--dir", self.directory, *arguments],
+            capture_output=True,
+            text=True,
         )
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout

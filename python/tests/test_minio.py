@@ -84,7 +84,9 @@ def cluster(minio, tmp_path):
 def test_durable_rows_keys_and_sequences_outlive_every_node(cluster, minio):
     assert cluster.record["store"] is None
     with Client(cluster.urls, key=ADMIN_KEY, timeout=120) as admin:
-        admin.query("CREATE TABLE readings (id BIGINT, ts TIMESTAMP, note TEXT) WITH (partitions = 6, time = 'ts', key = 'id')")
+        admin.query(
+            "CREATE TABLE readings (id BIGINT, ts TIMESTAMP, note TEXT) WITH (partitions = 6, time = 'ts', key = 'id')"
+        )
         admin.query("CREATE MATERIALIZED VIEW by_note AS SELECT note, count(*) AS n FROM readings GROUP BY note")
         admin.query("CREATE SEARCH INDEX notes ON readings (note)")
     key = cluster.run("key create", "meters", "--write", "readings", "--read", "readings").strip()
@@ -98,7 +100,11 @@ def test_durable_rows_keys_and_sequences_outlive_every_node(cluster, minio):
             acks = []
             for producer in producers:
                 fresh = range(len(ids), len(ids) + 100)
-                acks.append(producer.write([{"id": id, "ts": "2027-01-05T10:00:00", "note": ("calm", "surge")[id % 2]} for id in fresh]))
+                acks.append(
+                    producer.write(
+                        [{"id": id, "ts": "2027-01-05T10:00:00", "note": ("calm", "surge")[id % 2]} for id in fresh]
+                    )
+                )
                 ids.extend(fresh)
             client.wait(acks, "durable")
 
@@ -138,6 +144,10 @@ def test_durable_rows_keys_and_sequences_outlive_every_node(cluster, minio):
 
     store = {"endpoint": minio, "region": "us-east-1", "access-key-id": ACCESS_KEY, "secret-access-key": SECRET_KEY}
     catalog = load_catalog(
-        "minio", type="rest", uri=f"{cluster.urls[0]}/iceberg", token=key, **{f"s3.{name}": value for name, value in store.items()}
+        "minio",
+        type="rest",
+        uri=f"{cluster.urls[0]}/iceberg",
+        token=key,
+        **{f"s3.{name}": value for name, value in store.items()},
     )
     assert sorted(catalog.load_table("default.readings").scan().to_arrow()["id"].to_pylist()) == ids

@@ -76,7 +76,17 @@ def test_a_client_needs_tls_the_authority_and_a_key(secure):
         with client, pytest.raises(TidewaterError, match=reason):
             client.query("SELECT 1")
 
-    curl = ["curl", "-sS", "--cacert", secure.ca_file, "-H", "@-", f"{secure.urls[0]}/v1/sql", "-d", '{"sql": "SELECT 7"}']
+    curl = [
+        "curl",
+        "-sS",
+        "--cacert",
+        secure.ca_file,
+        "-H",
+        "@-",
+        f"{secure.urls[0]}/v1/sql",
+        "-d",
+        '{"sql": "SELECT 7"}',
+    ]
     answer = subprocess.run(curl, input=f"Authorization: Bearer {key}", capture_output=True, text=True, check=True)
     assert json.loads(answer.stdout)["rows"] == [[7]]
 
@@ -117,12 +127,20 @@ def test_the_iceberg_catalog_shows_only_what_a_key_may_read(secure, table, monke
 def test_secrets_stay_in_files_that_only_the_owner_reads(secure, table):
     key = secure.new_key("meters", "--admin", "*")
     plan = json.loads((secure.directory / "conf/plan.json").read_text())
-    secrets = [key.split("_")[2], plan["secret_key"], plan["settings"]["auth.admin_key"], plan["settings"]["cluster.secret"]]
+    secrets = [
+        key.split("_")[2],
+        plan["secret_key"],
+        plan["settings"]["auth.admin_key"],
+        plan["settings"]["cluster.secret"],
+    ]
     with secure.client(key) as client:
         client.producer(table).write([{"id": 1}], "durable")
         names = ("nodes", "tables", "columns", "queries", "watermarks", "files")
         shown = [str(client.query(f"FROM system.{name}").to_dicts()).encode() for name in names]
-    shown += [Path(f"/proc/{process['pid']}/cmdline").read_bytes() for process in [*secure.record["nodes"], secure.record["store"]]]
+    shown += [
+        Path(f"/proc/{process['pid']}/cmdline").read_bytes()
+        for process in [*secure.record["nodes"], secure.record["store"]]
+    ]
     for folder in ("logs", "store", "n1/control"):
         files = [path for path in (secure.directory / folder).rglob("*") if path.is_file()]
         assert files

@@ -43,7 +43,12 @@ class Client:
     """A cluster, by the HTTP addresses of one or more of its nodes. Threads may share it. Timeouts are in seconds."""
 
     def __init__(
-        self, urls: str | Sequence[str] = "http://127.0.0.1:7401", *, key: str | None = None, ca_file: str | PathLike[str] | None = None, timeout: float = 30
+        self,
+        urls: str | Sequence[str] = "http://127.0.0.1:7401",
+        *,
+        key: str | None = None,
+        ca_file: str | PathLike[str] | None = None,
+        timeout: float = 30,
     ) -> None:
         self._transport = Transport([urls] if isinstance(urls, str) else urls, key, ca_file)
         self._timeout = timeout

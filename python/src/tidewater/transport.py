@@ -53,7 +53,9 @@ class Transport:
         except urllib3.exceptions.HTTPError as error:
             self._move_on()
             if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
-                raise TidewaterError("UNAUTHENTICATED", f"TLS with {base} failed: {error}", outcome="not_written") from error
+                raise TidewaterError(
+                    "UNAUTHENTICATED", f"TLS with {base} failed: {error}", outcome="not_written"
+                ) from error
             outcome = "not_written" if isinstance(error, urllib3.exceptions.ConnectTimeoutError) else "unknown"
             raise TidewaterError("UNAVAILABLE", f"No whole answer from {base}: {error}", outcome=outcome) from error
         if response.status == 200:

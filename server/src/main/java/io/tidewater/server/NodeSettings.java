@@ -48,10 +48,6 @@ final class NodeSettings {
         if (host == null) {
             throw new IllegalArgumentException("node.host names no known address: " + settings.get(HOST));
         }
-        if (host.isAnyLocalAddress() && settings.get(ADVERTISED_HOST).isEmpty()) {
-            throw new IllegalArgumentException(
-                    "Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST));
-        }
     }
 
     boolean isOnLoopback() {
@@ -82,7 +78,8 @@ final class NodeSettings {
                 : Runtime.getRuntime().maxMemory() * 5 / 2;
     }
 
-    Member member(long runId) {
+    Member member(long runId) { if (listenAddress(0).getAddress().isAnyLocalAddress() && settings.get(ADVERTISED_HOST).isEmpty()) {
+ throw new IllegalArgumentException("Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST)); }
         return new Member(
                 settings.get(ID),
                 runId,

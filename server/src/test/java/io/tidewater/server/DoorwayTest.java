@@ -62,8 +62,7 @@ class DoorwayTest {
         assertRefused(connect(impostor, trusting(misnamed), CLIENT), "No subject alternative names matching");
         assertRefused(connect(address, null, CLIENT), "takes only TLS");
         assertRefused(connect(address, null, Hello.ofNode("n2", "key")), "takes only TLS");
-        assertRefused(
-                connect(listen(new Doorway(null, 10, PATIENT_MILLIS)), trusting(right), CLIENT), "does not speak TLS");
+        InetSocketAddress plain = listen(new Doorway(null, 10, PATIENT_MILLIS)); assertThat(problemOf(connect(plain, trusting(right), CLIENT)).message()).contains("does it use TLS?");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidewater.core.wire;
 
+import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -61,7 +62,7 @@ public final class Connection implements AutoCloseable {
     // Owned by the event loop.
     private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
-    private boolean welcomed;
+    private boolean connected; private boolean welcomed;
     private boolean probing;
     private long heardNanos = System.nanoTime();
 
@@ -77,7 +78,7 @@ public final class Connection implements AutoCloseable {
                                 new Answers()));
         channel = connecting.channel();
         connecting.addListener(result -> {
-            if (result.isSuccess()) {
+            if (result.isSuccess()) { connected = true;
                 channel.writeAndFlush(
                         Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.request(), hello));
             } else {
@@ -215,6 +216,9 @@ public final class Connection implements AutoCloseable {
     }
 
     private void failAll() {
+ SslHandler tls = channel.pipeline().get(SslHandler.class);
+ if (closeReason == null && connected && tls != null && !tls.handshakeFuture().isSuccess()) {
+ closeReason = Problem.of(ErrorCode.UNAVAILABLE, "%s did not finish the handshake; does it use TLS?".formatted(peer())); }
         beforeHello.forEach(this::discard);
         beforeHello.clear();
         List<Call<?>> open = List.copyOf(calls.values());
@@ -279,10 +283,9 @@ public final class Connection implements AutoCloseable {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             if (cause.getCause() instanceof SSLException failure
-                    && (failure instanceof NotSslRecordException
-                            || failure.getCause() instanceof CertificateException)) {
-                String why = failure instanceof NotSslRecordException ? "it does not speak TLS" : failure.getMessage();
-                closeReason = Problem.of(ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), why));
+                    && failure.getCause() instanceof CertificateException) {
+                
+                closeReason = Problem.of(ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), failure.getMessage()));
             }
             context.close();
         }
