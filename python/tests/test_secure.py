@@ -5,6 +5,7 @@ import stat
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 from conftest import ROOT, Cluster, free_ports
 from pyiceberg.catalog import load_catalog
@@ -122,6 +123,27 @@ def test_the_iceberg_catalog_shows_only_what_a_key_may_read(secure, table, monke
     assert catalog.load_table(f"default.{table}").schema().find_field("id")
     with pytest.raises(ForbiddenError):
         catalog.load_table(f"default.{table}_hidden")
+
+
+def test_postgres_clients_log_in_with_a_key_over_tls(secure, table):
+    key = secure.new_key("grafana", "--read", table)
+    host, port = secure.record["nodes"][1]["postgres"].split(":")
+    address = f"host={host} port={port} user=anyone dbname=tidewater"
+    verified = f"{address} sslmode=verify-full sslrootcert={secure.ca_file}"
+
+    with pytest.raises(psycopg.OperationalError, match="needs TLS"):
+        psycopg.connect(f"{address} sslmode=disable", password=key)
+    with pytest.raises(psycopg.OperationalError, match="not a valid API key"):
+        psycopg.connect(verified, password=key + "0")
+    with psycopg.connect(verified, password=key, autocommit=True) as connection:
+        assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (0,)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute(f"INSERT INTO {table} VALUES (1)")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege), connection.cursor().copy(f"COPY {table} FROM STDIN"):
+            pass
+        secure.run("key revoke", key.split("_")[1])
+        with pytest.raises(psycopg.OperationalError, match="revoked"):
+            connection.execute("SELECT 1")
 
 
 def test_secrets_stay_in_files_that_only_the_owner_reads(secure, table):

@@ -25,7 +25,6 @@ import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
-import io.tidewater.server.postgres.Keys;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.route.LeaderRouter;
 import io.tidewater.server.route.Tables;
@@ -51,7 +50,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -106,7 +104,7 @@ public final class Node implements AutoCloseable {
         HttpRoutes routes = new HttpRoutes(gatekeeper);
         Doorway nativeDoorway = security.newDoorway();
         inbound.listen(own.nativeAddress(), channel -> {
-            nativeDoorway.enterWithTls(channel);
+            nativeDoorway.enter(channel);
             dispatcher.attach(channel);
         });
         routes.listen(web, own.httpAddress(), security.newDoorway(), own.memoryBytes() / 16);
@@ -183,13 +181,13 @@ public final class Node implements AutoCloseable {
         new OperatorEndpoints(self, control, context.metrics(), routes);
         new KeyEndpoints(services, gatekeeper, keys, routes);
         ConsolePages.addTo(routes);
-        Keys keys = Keys.ofAdmin(settings.get(NodeSettings.ADMIN_KEY));
-        own(new PostgresServer(context, own.postgresAddress(), services, keys, Optional::empty));
+
+        own(new PostgresServer(context, own.postgresAddress(), services, gatekeeper, security::servingTls));
         routes.markComplete();
         LOG.info(
                 "Node {} listens on {}://{} and, for native clients, on {}",
                 self.id(),
-                nativeDoorway.tls() == null ? "http" : "https",
+                security.servingTls().isEmpty() ? "http" : "https",
                 self.httpAddress(),
                 self.nativeAddress());
     }

@@ -78,8 +78,12 @@ final class NodeSettings {
                 : Runtime.getRuntime().maxMemory() * 5 / 2;
     }
 
-    Member member(long runId) { if (listenAddress(0).getAddress().isAnyLocalAddress() && settings.get(ADVERTISED_HOST).isEmpty()) {
- throw new IllegalArgumentException("Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST)); }
+    Member member(long runId) {
+        if (listenAddress(0).getAddress().isAnyLocalAddress()
+                && settings.get(ADVERTISED_HOST).isEmpty()) {
+            throw new IllegalArgumentException(
+                    "Set node.advertised_host, since others cannot reach this node at " + settings.get(HOST));
+        }
         return new Member(
                 settings.get(ID),
                 runId,

@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Tls;
@@ -8,6 +9,8 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** The settings that say who may talk to a node, and how. */
@@ -33,7 +36,9 @@ final class SecuritySettings {
             "Lets a node without a certificate listen beyond loopback. Keys and rows then cross the network in "
                     + "the clear");
     private static final Setting<Integer> MAX_CONNECTIONS = Setting.count(
-            "node.max_connections", 32_768, "The most clients on each of a node's ports. Other nodes do not count");
+            "node.max_connections",
+            32_768,
+            "The most clients on each of a node's HTTP and native ports. Other nodes do not count");
     private static final Setting<Long> GREETING_TIMEOUT = Setting.millis(
             "node.greeting_timeout", "10s", "How long a new connection has for its handshake and to show its key");
 
@@ -41,7 +46,7 @@ final class SecuritySettings {
             SECRET, ADMIN_KEY, CERTIFICATE_FILE, KEY_FILE, CA_FILE, ALLOW_PLAINTEXT, MAX_CONNECTIONS, GREETING_TIMEOUT);
 
     private final Settings settings;
-    private final @Nullable SslContext serving;
+    private final @Nullable JdkSslContext serving;
     private final @Nullable SslContext calling;
 
     SecuritySettings(Settings settings, boolean onLoopback) {
@@ -82,6 +87,10 @@ final class SecuritySettings {
     @Nullable
     String clusterSecret() {
         return has(SECRET) ? settings.get(SECRET) : null;
+    }
+
+    Optional<SSLContext> servingTls() {
+        return Optional.ofNullable(serving).map(JdkSslContext::context);
     }
 
     /** For calls to other nodes. */

@@ -62,7 +62,8 @@ class DoorwayTest {
         assertRefused(connect(impostor, trusting(misnamed), CLIENT), "No subject alternative names matching");
         assertRefused(connect(address, null, CLIENT), "takes only TLS");
         assertRefused(connect(address, null, Hello.ofNode("n2", "key")), "takes only TLS");
-        InetSocketAddress plain = listen(new Doorway(null, 10, PATIENT_MILLIS)); assertThat(problemOf(connect(plain, trusting(right), CLIENT)).message()).contains("does it use TLS?");
+        InetSocketAddress plain = listen(new Doorway(null, 10, PATIENT_MILLIS));
+        assertThat(problemOf(connect(plain, trusting(right), CLIENT)).message()).contains("does it use TLS?");
     }
 
     @Test
@@ -116,7 +117,7 @@ class DoorwayTest {
         networks.add(new Network("server", 1));
         var bound = (InetSocketAddress) networks.getLast()
                 .listen(new InetSocketAddress("127.0.0.1", 0), channel -> {
-                    doorway.enterWithTls(channel);
+                    doorway.enter(channel);
                     dispatcher.attach(channel);
                 })
                 .localAddress();

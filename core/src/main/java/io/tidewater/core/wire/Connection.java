@@ -1,13 +1,12 @@
 package io.tidewater.core.wire;
 
-import io.netty.handler.ssl.SslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidewater.core.ErrorCode;
@@ -24,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +60,8 @@ public final class Connection implements AutoCloseable {
     // Owned by the event loop.
     private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
-    private boolean connected; private boolean welcomed;
+    private boolean connected;
+    private boolean welcomed;
     private boolean probing;
     private long heardNanos = System.nanoTime();
 
@@ -78,7 +77,8 @@ public final class Connection implements AutoCloseable {
                                 new Answers()));
         channel = connecting.channel();
         connecting.addListener(result -> {
-            if (result.isSuccess()) { connected = true;
+            if (result.isSuccess()) {
+                connected = true;
                 channel.writeAndFlush(
                         Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.request(), hello));
             } else {
@@ -216,9 +216,13 @@ public final class Connection implements AutoCloseable {
     }
 
     private void failAll() {
- SslHandler tls = channel.pipeline().get(SslHandler.class);
- if (closeReason == null && connected && tls != null && !tls.handshakeFuture().isSuccess()) {
- closeReason = Problem.of(ErrorCode.UNAVAILABLE, "%s did not finish the handshake; does it use TLS?".formatted(peer())); }
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (closeReason == null
+                && connected
+                && tls != null
+                && !tls.handshakeFuture().isSuccess()) {
+            closeReason = handshakeProblem(tls.handshakeFuture().cause());
+        }
         beforeHello.forEach(this::discard);
         beforeHello.clear();
         List<Call<?>> open = List.copyOf(calls.values());
@@ -228,6 +232,15 @@ public final class Connection implements AutoCloseable {
             call.timer().cancel(false);
             call.answer().completeExceptionally(lost(welcomed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN));
         }
+    }
+
+    /** Trying again cannot mend a certificate, but it may mend a handshake that was cut short. */
+    private Problem handshakeProblem(@Nullable Throwable failure) {
+        return failure != null && failure.getCause() instanceof CertificateException
+                ? Problem.of(
+                        ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), failure.getMessage()))
+                : Problem.of(
+                        ErrorCode.UNAVAILABLE, "%s did not finish the handshake; does it use TLS?".formatted(peer()));
     }
 
     private TidewaterException lost(Outcome outcome) {
@@ -282,11 +295,6 @@ public final class Connection implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause.getCause() instanceof SSLException failure
-                    && failure.getCause() instanceof CertificateException) {
-                
-                closeReason = Problem.of(ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), failure.getMessage()));
-            }
             context.close();
         }
     }

@@ -40,12 +40,11 @@ public final class Doorway {
         this.places = new Semaphore(maxClients);
     }
 
-    public @Nullable SslContext tls() {
-        return tls;
-    }
-
-    /** Takes a new connection of a protocol that starts TLS itself. */
+    /** Takes a new connection. One that lacks the TLS that it needs gets far enough to be told so in its own protocol. */
     public void enter(Channel channel) {
+        if (tls != null) {
+            channel.pipeline().addLast(new OptionalSslHandler(tls));
+        }
         channel.attr(ENTERED).set(this);
         Channel oldest;
         synchronized (strangers) {
@@ -68,14 +67,6 @@ public final class Doorway {
             timer.cancel(false);
             forget(channel);
         });
-    }
-
-    /** Takes a connection that begins with TLS. One that does not gets far enough to be told so in its own protocol. */
-    public void enterWithTls(Channel channel) {
-        enter(channel);
-        if (tls != null) {
-            channel.pipeline().addLast(new OptionalSslHandler(tls));
-        }
     }
 
     /** Fails if the port has TLS and this connection has not. */

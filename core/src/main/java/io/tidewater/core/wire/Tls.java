@@ -1,7 +1,6 @@
 package io.tidewater.core.wire;
 
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
@@ -16,9 +15,10 @@ public final class Tls {
     private Tls() {}
 
     /** For the end that answers. */
-    public static SslContext serving(Path certificateFile, Path keyFile) {
+    public static JdkSslContext serving(Path certificateFile, Path keyFile) {
         try {
-            return SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+            return (JdkSslContext) SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())
+                    .sslProvider(SslProvider.JDK)
                     .protocols(PROTOCOLS)
                     .build();
         } catch (SSLException | IllegalArgumentException e) {

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Hello;
+import io.tidewater.server.postgres.Keys;
 import io.tidewater.spi.node.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import java.security.MessageDigest;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the secret that other nodes give and the keys that clients give. */
-public final class Gatekeeper {
+public final class Gatekeeper implements Keys {
     private final String clusterSecret;
     private final @Nullable KeyHashes adminKey;
     private volatile @Nullable KeyRing ring;
@@ -27,8 +30,29 @@ public final class Gatekeeper {
         ring = keys;
     }
 
-    public boolean requiresKey() {
+    @Override
+    public boolean required() {
         return adminKey != null;
+    }
+
+    @Override
+    public boolean areKnown() {
+        KeyRing keys = ring;
+        return keys != null && keys.clusterState().incarnation() != 0;
+    }
+
+    @Override
+    public byte[] salt() {
+        return KeyHashes.SALT.getBytes(UTF_8);
+    }
+
+    @Override
+    public List<Verifier> verifiers() {
+        KeyRing keys = knownKeys();
+        return Stream.concat(
+                        Stream.ofNullable(adminKey).map(admin -> admin.verifierFor(Access.ALL)),
+                        keys.all().stream().map(key -> key.hashes().verifierFor(new KeyAccess(keys, key))))
+                .toList();
     }
 
     public Access admitClient(@Nullable String key) {
@@ -60,7 +84,7 @@ public final class Gatekeeper {
     /** A client gives up on UNAUTHENTICATED, so a node that has not heard the keys yet must not say that. */
     private KeyRing knownKeys() {
         KeyRing keys = ring;
-        if (keys == null || keys.clusterState().incarnation() == 0) {
+        if (keys == null || !areKnown()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node is starting, and knows only the admin key");
         }
         return keys;

@@ -70,7 +70,7 @@ public final class HttpRoutes {
     public Channel listen(Network network, InetSocketAddress address, Doorway doorway, long bodyBudgetBytes) {
         Semaphore budget = new Semaphore(Math.clamp(bodyBudgetBytes, HttpConnection.MAX_BODY_BYTES, Integer.MAX_VALUE));
         return network.listen(address, channel -> {
-            doorway.enterWithTls(channel);
+            doorway.enter(channel);
             HttpConnection.attach(channel, this, budget);
         });
     }
@@ -150,7 +150,7 @@ public final class HttpRoutes {
      * domain at loopback shows in the Host header.
      */
     private void refuseOtherOrigins(Exchange exchange, boolean open) {
-        if (gatekeeper.requiresKey()) {
+        if (gatekeeper.required()) {
             return;
         }
         String host = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.HOST), "localhost");

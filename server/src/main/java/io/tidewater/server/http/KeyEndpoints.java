@@ -37,7 +37,7 @@ public final class KeyEndpoints {
 
     private void create(Exchange exchange) throws IOException {
         exchange.access().require(Access.Right.ADMIN, "");
-        if (!gatekeeper.requiresKey()) {
+        if (!gatekeeper.required()) {
             throw Arguments.invalid("This cluster lets everyone in, so a key would limit nobody. "
                     + "Set auth.admin_key and cluster.secret, or start it with 'up --secure'");
         }

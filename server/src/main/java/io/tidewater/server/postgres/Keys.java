@@ -15,6 +15,11 @@ public interface Keys {
     /** If not, everyone is let in with every right. */
     boolean required();
 
+    /** False while the node has not heard them from the controller. */
+    default boolean areKnown() {
+        return true;
+    }
+
     byte[] salt();
 
     /** It is asked for every statement, so that a revoked key stops working at once, and must not block. */

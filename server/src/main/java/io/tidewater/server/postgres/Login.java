@@ -87,6 +87,9 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
     }
 
     private static Supplier<Access> authenticate(Keys keys, MessageReader in, MessageWriter out) throws IOException {
+        if (!keys.areKnown()) {
+            throw SqlState.CANNOT_CONNECT_NOW.error("This node is starting");
+        }
         out.send(
                 'R',
                 body -> MessageWriter.writeString(body.writeInt(SASL), Scram.MECHANISM)

@@ -123,14 +123,14 @@ final class Backend {
         Deadline deadline = deadline();
         TableDefinition table =
                 deadline.await(services.tables().byName(name, deadline)).definition();
-        session.access().require(Access.Right.WRITE, table.name());
+        session.access().require(Access.Right.WRITE, table);
         awaitOwnWrites(_ -> ownWrites.size() > MAX_PENDING_WRITES, deadline);
         return table;
     }
 
     /** It cannot be cancelled, since only the answer says whether the rows are there. */
     void write(TableDefinition table, ColumnBatch batch) {
-        session.access().require(Access.Right.WRITE, table.name());
+        session.access().require(Access.Right.WRITE, table);
         Deadline deadline = deadline();
         try {
             WriteAck ack = withGrace(deadline)
@@ -220,7 +220,7 @@ final class Backend {
         Access access = session.access();
         return services.cluster().state().tables().values().stream()
                 .map(TablePlacement::definition)
-                .filter(table -> access.allows(Access.Right.READ, table.name()))
+                .filter(table -> access.allows(Access.Right.READ, table))
                 .toList();
     }
 

@@ -42,6 +42,7 @@ public enum SqlState {
     WRONG_STATE("55000"),
     FIXED_SETTING("55P02"),
     CANCELLED("57014"),
+    CANNOT_CONNECT_NOW("57P03"),
     SNAPSHOT_TOO_OLD("72000"),
     INTERNAL_ERROR("XX000"),
     /** The class TW is Tidewater's own. */
