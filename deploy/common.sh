@@ -25,6 +25,13 @@ setting() {
   echo "$value"
 }
 
+# trust_ca CONFIG makes client commands and curl trust the cluster's authority, if the file names one.
+trust_ca() {
+  grep -q '^tls\.ca_file=' "$1" || return 0
+  TIDEWATER_CA_FILE=$(setting "$1" tls.ca_file)
+  export TIDEWATER_CA_FILE CURL_CA_BUNDLE=$TIDEWATER_CA_FILE
+}
+
 # Runs curl with a bearer token, which stays off the command line, where other users could read it.
 curl_with_key() {
   curl --silent --show-error --fail --header @<(printf 'Authorization: Bearer %s\n' "$1") "${@:2}"
