@@ -34,6 +34,9 @@ public interface Testbed {
 
     void resume(String name);
 
+    /** Makes the process write its threads' stacks to its log. */
+    void dumpThreads(String name);
+
     /** Kills the process and deletes its state. */
     void wipe(String name);
 }

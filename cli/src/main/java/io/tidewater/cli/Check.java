@@ -87,6 +87,11 @@ final class Check extends CheckCommand {
         }
 
         @Override
+        public void dumpThreads(String name) {
+            cluster.dumpThreads(name);
+        }
+
+        @Override
         public void wipe(String name) {
             cluster.wipe(name);
         }

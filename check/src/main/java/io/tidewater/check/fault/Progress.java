@@ -167,6 +167,8 @@ public final class Progress {
         for (Optional<String> lacking = lack.get(); lacking.isPresent(); lacking = lack.get()) {
             if (history.nowMicros() > endMicros) {
                 events.accept(new Event.Stalled(lacking.get()));
+                testbed.nodes().forEach(testbed::dumpThreads);
+                Pause.millis(CALL_MILLIS);
                 return false;
             }
             Pause.millis(POLL_MILLIS);

@@ -226,6 +226,11 @@ public final class LocalCluster {
         processes.find(name).ifPresent(process -> Processes.signal(process, "CONT"));
     }
 
+    /** Makes a process write its threads' stacks to its log. */
+    public void dumpThreads(String name) {
+        processes.find(name).ifPresent(process -> Processes.signal(process, "QUIT"));
+    }
+
     /** Kills a process and deletes all its state, as if its disk were lost. */
     public void wipe(String name) {
         if (!names().contains(name)) {
