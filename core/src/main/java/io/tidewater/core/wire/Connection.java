@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.concurrent.ScheduledFuture;
 import io.tidewater.core.ErrorCode;
@@ -13,6 +14,7 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,14 +55,15 @@ public final class Connection implements AutoCloseable {
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private final AtomicInteger lastCall = new AtomicInteger();
     private final AtomicLong queuedBytes = new AtomicLong();
+    private volatile @Nullable Problem closeReason;
 
     // Owned by the event loop.
     private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
+    private boolean connected;
     private boolean welcomed;
     private boolean probing;
     private long heardNanos = System.nanoTime();
-    private @Nullable Problem closeReason;
 
     /** Starts to connect. Calls may be made at once. */
     public Connection(Network network, InetSocketAddress address, Hello hello) {
@@ -75,6 +78,7 @@ public final class Connection implements AutoCloseable {
         channel = connecting.channel();
         connecting.addListener(result -> {
             if (result.isSuccess()) {
+                connected = true;
                 channel.writeAndFlush(
                         Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.request(), hello));
             } else {
@@ -123,6 +127,11 @@ public final class Connection implements AutoCloseable {
 
     public boolean isOpen() {
         return channel.isOpen();
+    }
+
+    /** Why the other end, or its certificate, was the cause of the closing, if it was. */
+    public @Nullable Problem closeReason() {
+        return closeReason;
     }
 
     public CompletableFuture<Void> whenClosed() {
@@ -207,6 +216,13 @@ public final class Connection implements AutoCloseable {
     }
 
     private void failAll() {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (closeReason == null
+                && connected
+                && tls != null
+                && !tls.handshakeFuture().isSuccess()) {
+            closeReason = handshakeProblem(tls.handshakeFuture().cause());
+        }
         beforeHello.forEach(this::discard);
         beforeHello.clear();
         List<Call<?>> open = List.copyOf(calls.values());
@@ -216,6 +232,15 @@ public final class Connection implements AutoCloseable {
             call.timer().cancel(false);
             call.answer().completeExceptionally(lost(welcomed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN));
         }
+    }
+
+    /** Trying again cannot mend a certificate, but it may mend a handshake that was cut short. */
+    private Problem handshakeProblem(@Nullable Throwable failure) {
+        return failure != null && failure.getCause() instanceof CertificateException
+                ? Problem.of(
+                        ErrorCode.UNAUTHENTICATED, "TLS with %s failed: %s".formatted(peer(), failure.getMessage()))
+                : Problem.of(
+                        ErrorCode.UNAVAILABLE, "%s did not finish the handshake; does it use TLS?".formatted(peer()));
     }
 
     private TidewaterException lost(Outcome outcome) {

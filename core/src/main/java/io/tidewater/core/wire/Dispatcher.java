@@ -13,9 +13,11 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -123,8 +125,15 @@ public final class Dispatcher<C> {
                             "This node speaks protocol %d, not %d"
                                     .formatted(Hello.PROTOCOL_VERSION, hello.protocolVersion()));
                 }
-                caller = admit.apply(hello);
+                Doorway.requireTls(context.channel());
+                C admitted = admit.apply(hello);
                 fromNode = hello.nodeId() != null;
+                if (fromNode) {
+                    Doorway.welcomeNode(context.channel());
+                } else {
+                    Doorway.welcome(context.channel());
+                }
+                caller = admitted;
                 decoder.allowFullSize();
             }
             context.writeAndFlush(
@@ -184,7 +193,9 @@ public final class Dispatcher<C> {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (cause instanceof IOException || !context.channel().isActive()) {
+            if (cause instanceof IOException
+                    || cause.getCause() instanceof SSLException
+                    || !context.channel().isActive()) {
                 context.close();
                 return;
             }
@@ -198,7 +209,7 @@ public final class Dispatcher<C> {
 
     private static <Q> Q decode(Method<Q, ?> method, ByteBuf payload) {
         try {
-            return method.request().decode(payload);
+            return Objects.requireNonNull(method.request().decode(payload), "it is empty");
         } catch (RuntimeException e) {
             throw Problem.of(
                             ErrorCode.INVALID_REQUEST,

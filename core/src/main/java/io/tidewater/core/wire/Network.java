@@ -16,6 +16,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +25,7 @@ import java.net.URI;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that run sockets: on epoll where there is one, and on Java's selectors elsewhere. */
 public final class Network implements AutoCloseable {
@@ -31,12 +33,19 @@ public final class Network implements AutoCloseable {
 
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
+    private final @Nullable SslContext tls;
 
     public Network(String name, int threads) {
-        this(name, threads, false);
+        this(name, threads, null);
     }
 
-    private Network(String name, int threads, boolean paced) {
+    /** With {@code tls}, the connections that it makes use it. */
+    public Network(String name, int threads, @Nullable SslContext tls) {
+        this(name, threads, tls, false);
+    }
+
+    private Network(String name, int threads, @Nullable SslContext tls, boolean paced) {
+        this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         loops = paced
@@ -46,7 +55,7 @@ public final class Network implements AutoCloseable {
 
     /** Under thousands of messages a second from many connections, its threads take them a millisecond's worth at a time. */
     public static Network paced(String name, int threads) {
-        return new Network(name, threads, true);
+        return new Network(name, threads, null, true);
     }
 
     /** Reads {@code host:port}. */
@@ -86,7 +95,13 @@ public final class Network implements AutoCloseable {
                 .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.SO_KEEPALIVE, true)
-                .handler(initializer(setUp))
+                .handler(initializer(channel -> {
+                    if (tls != null) {
+                        channel.pipeline()
+                                .addLast(tls.newHandler(channel.alloc(), address.getHostString(), address.getPort()));
+                    }
+                    setUp.accept(channel);
+                }))
                 .connect(address);
     }
 

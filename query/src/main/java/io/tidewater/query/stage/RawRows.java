@@ -2,7 +2,9 @@ package io.tidewater.query.stage;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -18,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,10 +35,14 @@ public final class RawRows {
     private static final long MAX_SENT_ROWS = 2_000;
 
     private static final long MAX_SENT_ROWS_BEFORE_LOOKUP = 1_000_000;
+    private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
     private final Engine engine;
     private final Scans scans;
     private final LongAdder largeScans;
+
+    /** Lookups come in numbers. While a stage is far behind they would take all the CPU that it needs to catch up. */
+    private final Semaphore largeLookup = new Semaphore(1, true);
 
     public RawRows(Neighbours parts) {
         this.engine = parts.engine();
@@ -73,7 +81,8 @@ public final class RawRows {
         if (!hasAtMost(ranges, isLookup ? MAX_SENT_ROWS_BEFORE_LOOKUP : MAX_SENT_ROWS)) {
             largeScans.increment();
             ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, statement);
-            return scans.scan(new ScanRequest(cut, ranges, columns, filters, fragment), deadline);
+            ScanRequest request = new ScanRequest(cut, ranges, columns, filters, fragment);
+            return isLookup ? scanInTurn(work, request, deadline) : scans.scan(request, deadline);
         }
         List<ColumnBatch> rows = scans.scan(new ScanRequest(cut, ranges, columns, filters, null), deadline)
                 .drain();
@@ -82,20 +91,57 @@ public final class RawRows {
         }
         List<ColumnBatch> result = new ArrayList<>();
         if (work.shortcut.run(rows, result::add)) {
-            return new Computed(work.result, result.iterator());
+            return new Computed(work.result, result.iterator(), null);
         }
         Input input = new Input.Batches(Results.columnsOf(columns), rows);
         return engine.run(new Statement(statement.sql(), statement.parameters(), Map.of(INPUT, input)), deadline);
     }
 
-    private record Computed(List<ResultColumn> columns, Iterator<ColumnBatch> batches) implements BatchStream {
+    /** It reads ahead, usually to the end, so that a slow reader does not keep the turn. */
+    private BatchStream scanInTurn(Work work, ScanRequest request, Deadline deadline) {
+        try {
+            if (!largeLookup.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TidewaterException.from(e);
+        }
+        BatchStream rest = null;
+        try {
+            rest = scans.scan(request, deadline);
+            List<ColumnBatch> first = new ArrayList<>();
+            for (long bytes = 0; bytes < MAX_READ_AHEAD_BYTES; bytes += first.getLast().sizeBytes()) {
+                ColumnBatch batch = rest.next();
+                if (batch == null) {
+                    rest.close();
+                    return new Computed(work.result, first.iterator(), null);
+                }
+                first.add(batch);
+            }
+            return new Computed(work.result, first.iterator(), rest);
+        } catch (RuntimeException e) {
+            if (rest != null) {
+                rest.close();
+            }
+            throw e;
+        } finally {
+            largeLookup.release();
+        }
+    }
+
+    private record Computed(List<ResultColumn> columns, Iterator<ColumnBatch> batches, @Nullable BatchStream rest) implements BatchStream {
         @Override
         public @Nullable ColumnBatch next() {
-            return batches.hasNext() ? batches.next() : null;
+            return batches.hasNext() ? batches.next() : rest == null ? null : rest.next();
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            if (rest != null) {
+                rest.close();
+            }
+        }
     }
 
     private static boolean hasAtMost(PositionRanges ranges, long maxRows) {
