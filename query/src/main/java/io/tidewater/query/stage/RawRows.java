@@ -111,7 +111,9 @@ public final class RawRows {
         try {
             rest = scans.scan(request, deadline);
             List<ColumnBatch> first = new ArrayList<>();
-            for (long bytes = 0; bytes < MAX_READ_AHEAD_BYTES; bytes += first.getLast().sizeBytes()) {
+            for (long bytes = 0;
+                    bytes < MAX_READ_AHEAD_BYTES;
+                    bytes += first.getLast().sizeBytes()) {
                 ColumnBatch batch = rest.next();
                 if (batch == null) {
                     rest.close();
@@ -130,7 +132,10 @@ public final class RawRows {
         }
     }
 
-    private record Computed(List<ResultColumn> columns, Iterator<ColumnBatch> batches, @Nullable BatchStream rest) implements BatchStream {
+    private record Computed(
+            List<ResultColumn> columns,
+            Iterator<ColumnBatch> batches,
+            @Nullable BatchStream rest) implements BatchStream {
         @Override
         public @Nullable ColumnBatch next() {
             return batches.hasNext() ? batches.next() : rest == null ? null : rest.next();
