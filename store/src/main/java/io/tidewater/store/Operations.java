@@ -4,6 +4,7 @@ import io.tidewater.store.Bucket.Condition;
 import io.tidewater.store.Bucket.Opened;
 import io.tidewater.store.Bucket.Staged;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.channels.Channels;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -19,7 +20,7 @@ import org.w3c.dom.Element;
 /** The S3 calls that the store knows. Any other is refused, so that none is mistaken for a plain read or write. */
 final class Operations {
     private static final int MAX_KEYS_IN_DELETE = 1_000;
-    private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+    private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d{1,30})-(\\d{1,30})?|-(\\d{1,30}))");
     private static final DateTimeFormatter HTTP_DATE = DateTimeFormatter.ofPattern(
                     "EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
             .withZone(ZoneOffset.UTC);
@@ -167,14 +168,19 @@ final class Operations {
             return slice(200, opened, 0, sizeBytes);
         }
         long start = range.group(1) != null
-                ? Long.parseLong(range.group(1))
-                : Math.max(0, sizeBytes - Long.parseLong(range.group(3)));
-        long end = range.group(2) == null ? sizeBytes : Math.min(sizeBytes, Long.parseLong(range.group(2)) + 1);
+                ? atMost(range.group(1), sizeBytes)
+                : sizeBytes - atMost(range.group(3), sizeBytes);
+        long end = range.group(2) == null ? sizeBytes : atMost(range.group(2), sizeBytes - 1) + 1;
         if (start >= end) {
             throw new S3Error(416, "InvalidRange", "The range lies outside the object's " + sizeBytes + " bytes");
         }
         return slice(206, opened, start, end)
                 .with("Content-Range", "bytes " + start + "-" + (end - 1) + "/" + sizeBytes);
+    }
+
+    /** Some clients say "to the end" with the largest number that they have. */
+    private static long atMost(String digits, long limit) {
+        return new BigInteger(digits).min(BigInteger.valueOf(limit)).longValue();
     }
 
     private static Reply slice(int status, Opened opened, long start, long end) throws IOException {

@@ -49,6 +49,7 @@ class StoreServerTest extends StoreFixture {
         assertThat(range("bytes=2-4")).isEqualTo("234");
         assertThat(range("bytes=7-")).isEqualTo("789");
         assertThat(range("bytes=8-99")).isEqualTo("89");
+        assertThat(range("bytes=8-" + (Long.MAX_VALUE - 1))).isEqualTo("89");
         assertThat(range("bytes=-3")).isEqualTo("789");
         assertRefused("InvalidRange", () -> range("bytes=10-12"));
     }
