@@ -38,8 +38,13 @@ public final class EnvelopeCodec implements Codec<Envelope> {
     public void encode(Envelope envelope, ByteBuf out) {
         out.writeLong(envelope.incarnation()).writeLong(envelope.runId());
         switch (envelope.message()) {
-            case Ping(long sentMillis, long session, Heaviest heaviest) ->
-                writeHeaviest(heaviest, out.writeByte(1).writeLong(sentMillis).writeLong(session));
+            case Ping(long sentMillis, long session, boolean behind, Heaviest heaviest) ->
+                writeHeaviest(
+                        heaviest,
+                        out.writeByte(1)
+                                .writeLong(sentMillis)
+                                .writeLong(session)
+                                .writeBoolean(behind));
             case Pong(long askerRunId, long sentMillis, long session, float fill, Heaviest heaviest) -> {
                 out.writeByte(2).writeLong(askerRunId).writeLong(sentMillis);
                 writeHeaviest(heaviest, out.writeLong(session).writeFloat(fill));
@@ -67,7 +72,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         long runId = in.readLong();
         int tag = in.readByte();
         Message message = switch (tag) {
-            case 1 -> new Ping(in.readLong(), in.readLong(), readHeaviest(in));
+            case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readHeaviest(in));
             case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readHeaviest(in));
             case 3 -> new SessionEnded();
             case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in));

@@ -18,6 +18,9 @@ final class Link {
     /** A reconnect also breaks the other parts' calls to the peer, so it is not repeated sooner than this. */
     private static final long RECONNECT_MILLIS = 10_000;
 
+    /** A burst that the window takes longer than this to pass means that the follower is behind. */
+    private static final long BEHIND_MILLIS = 500;
+
     private final Local local;
     private final String nodeId;
     private final Set<Feed> feeds = new LinkedHashSet<>();
@@ -41,6 +44,7 @@ final class Link {
 
     private long acknowledged;
     private long progressMillis;
+    private long allSentMillis;
 
     Link(Local local, String nodeId) {
         this.local = local;
@@ -131,8 +135,10 @@ final class Link {
 
     void ping() {
         pingedMillis = local.now();
+        boolean behind = session != 0 && !ready.isEmpty() && pingedMillis - allSentMillis > BEHIND_MILLIS;
         local.send(
-                nodeId, new Message.Ping(pingedMillis, session, local.shares().own()));
+                nodeId,
+                new Message.Ping(pingedMillis, session, behind, local.shares().own()));
     }
 
     void onPong(Message.Pong pong) {
@@ -182,6 +188,9 @@ final class Link {
             if (!items.isEmpty()) {
                 push(items, bytes);
             }
+        }
+        if (ready.isEmpty()) {
+            allSentMillis = local.now();
         }
     }
 

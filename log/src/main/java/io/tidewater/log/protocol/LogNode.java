@@ -295,8 +295,9 @@ public final class LogNode {
         return leadership;
     }
 
+    /** A replica that counts may still be far behind, as after a pause. Made leader, it would stall writes while it fetched. */
     private void reportCaughtUp() {
-        Boolean caughtUp = partitions.allCount();
+        Boolean caughtUp = partitions.allCount() && upstreams.values().stream().noneMatch(Upstream::isBehind);
         if (!caughtUp.equals(reportedCaughtUp)) {
             reportedCaughtUp = caughtUp;
             local.world().reportCaughtUp(caughtUp);

@@ -7,8 +7,12 @@ import java.util.List;
  * loss, and any fence against the leader, ends the session, and the next starts by probing every partition again.
  */
 public sealed interface Message {
-    /** Asks for a lease and, with session 0, for a fresh session. */
-    record Ping(long sentMillis, long session, Heaviest heaviest) implements Message {}
+    /**
+     * Asks for a lease and, with session 0, for a fresh session.
+     *
+     * @param behind whether the stream has long had more to send than its window allows
+     */
+    record Ping(long sentMillis, long session, boolean behind, Heaviest heaviest) implements Message {}
 
     /**
      * Grants a lease on the partitions that were probed in this session.

@@ -26,6 +26,7 @@ final class Upstream {
     private long received;
     private long grantedUntilMillis = Long.MIN_VALUE;
     private boolean owesNotice;
+    private boolean behind;
 
     Upstream(Local local, Partitions partitions, String nodeId, long runId) {
         this.local = local;
@@ -43,6 +44,11 @@ final class Upstream {
         return grantedUntilMillis;
     }
 
+    /** Whether a leader that still pings has much left to send. */
+    boolean isBehind() {
+        return behind && local.now() < grantedUntilMillis;
+    }
+
     /** From now on no lease covers a partition until it is probed again, which is when the leader meets any new fence. */
     void endSession() {
         owesNotice |= received != NOT_OPEN;
@@ -54,6 +60,7 @@ final class Upstream {
             newSession();
         }
         grantedUntilMillis = local.now() + Timing.LEASE_GRANTED_MILLIS;
+        behind = ping.behind();
         local.shares().heardInPing(nodeId, ping.heaviest(), local.now());
         local.send(
                 nodeId,

@@ -64,6 +64,21 @@ class RecoveryTest {
     }
 
     @Test
+    void aFollowerThatIsFarBehindDoesNotSayThatItIsCaughtUp() {
+        Scene scene = new Scene(1, Position.ROLLOVER_INDEX, 128);
+        scene.pour(0, 10, 5);
+        scene.scheduler.runFor(2_000);
+        assertThat(scene.node(2).isCaughtUp()).isTrue();
+
+        scene.node(2).disk.maxSyncMillis = 2_000;
+        scene.until(() -> !scene.node(2).isCaughtUp());
+        assertThat(scene.node(1).isCaughtUp()).isTrue();
+
+        scene.node(2).disk.maxSyncMillis = 2;
+        scene.until(() -> scene.node(2).isCaughtUp());
+    }
+
+    @Test
     void anOldDiskCannotOutvoteTheOnlyGoodCopy() {
         Scene scene = new Scene(1);
         scene.lake.down = true;

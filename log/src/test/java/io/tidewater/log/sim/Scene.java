@@ -30,8 +30,12 @@ final class Scene {
     }
 
     Scene(int partitions, long rolloverIndex) {
+        this(partitions, rolloverIndex, 256 << 10);
+    }
+
+    Scene(int partitions, long rolloverIndex, int messageBytes) {
         Limits limits = new Limits(
-                BUDGET_BYTES, 1_000_000, 10, 1 << 20, 64 << 10, 1 << 20, 32 << 10, 100, 256 << 10, rolloverIndex);
+                BUDGET_BYTES, 1_000_000, 10, 1 << 20, 64 << 10, 1 << 20, 32 << 10, 100, messageBytes, rolloverIndex);
         world = new World(scheduler, 3, partitions, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;
         lake = (ModelLake) world.lake;

@@ -7,7 +7,7 @@ import java.util.Set;
  *
  * @param runId of its latest registration
  * @param zone its failure domain, or empty
- * @param caughtUp whether, by its last report, every replica that it holds counts toward a recovery
+ * @param caughtUp whether, by its last report, every replica that it holds counts toward a recovery and is not far behind
  */
 public record Member(
         String id,
