@@ -49,6 +49,7 @@ class SqlRefusalsTest {
     private static LoopbackNode node;
     private static DuckEngine engine;
     private static Coordinator sql;
+    private static volatile boolean cutOff;
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
@@ -60,14 +61,19 @@ class SqlRefusalsTest {
         table.setMember("n1", Member.State.UP);
         table.write(0, Readings.randomBatch(new Random(1), 100));
         Readers readers = new Readers(() -> new LatestCuts(table), table.catalog(), table.scans(engine), null, null);
-        sql = new Coordinator(node.context(), engine, withoutQuorum(table.cluster()), readers, null, List.of());
+        sql = new Coordinator(node.context(), engine, readOnly(table.cluster()), readers, null, List.of());
     }
 
-    /** Every test here runs while the controller cannot be reached. */
-    private static Cluster withoutQuorum(Cluster cluster) {
-        InvocationHandler handler = (_, method, _) -> method.getName().equals("state")
-                ? cluster.state()
-                : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No quorum"));
+    /** The controller takes no change, and tells its state unless {@link #cutOff} is set. */
+    private static Cluster readOnly(Cluster cluster) {
+        InvocationHandler handler = (_, method, _) -> {
+            if (method.getName().equals("state")) {
+                return cluster.state();
+            }
+            return method.getName().equals("refresh") && !cutOff
+                    ? CompletableFuture.completedFuture(cluster.state())
+                    : CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No quorum"));
+        };
         return (Cluster)
                 Proxy.newProxyInstance(Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
     }
@@ -184,6 +190,18 @@ class SqlRefusalsTest {
             """)
     void aRefusalSaysWhy(String statement, String reason) {
         assertThat(refusal(statement, Access.ALL)).hasMessageContaining(reason);
+    }
+
+    @Test
+    void aNodeThatIsCutOffReadsWhatItKnowsAndDeniesNothing() {
+        cutOff = true;
+        try {
+            assertThat(rows("SELECT count(*) FROM readings", Access.ALL)).hasToString("[[100]]");
+            assertThat(refusal("FROM newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+            assertThat(refusal("DROP TABLE IF EXISTS newer", Access.ALL).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        } finally {
+            cutOff = false;
+        }
     }
 
     @Test

@@ -95,7 +95,7 @@ final class Names {
                 "There is no table, view or index named \"%s\"%s".formatted(name, Spelling.suggestion(name, known)));
     }
 
-    /** Without a quorum no DDL can finish, so what this node has heard is the best answer there is. */
+    /** Fails if the controller cannot be reached: this node may be the one cut off, while DDL goes on without it. */
     ClusterState refresh(Deadline deadline) {
         Deadline soon = deadline.atMostMillis(REFRESH_MILLIS);
         try {
@@ -104,7 +104,7 @@ final class Names {
             if (!e.code().isTransient()) {
                 throw e;
             }
-            return registered(cluster.state());
+            throw unavailable("This node cannot reach the controller for the current tables: " + e.getMessage());
         }
     }
 
