@@ -1,10 +1,8 @@
 package io.tidewater.query.scan;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.query.engine.BatchQueue;
-import io.tidewater.query.engine.DuckErrors;
 import io.tidewater.query.scan.ScanProtocol.Page;
 import io.tidewater.query.scan.ScanProtocol.Task;
 import io.tidewater.spi.node.Peers;
@@ -35,7 +33,7 @@ final class RemoteTask {
     /** Blocks until the last page has been passed on. */
     ScanProtocol.End read(Consumer<Page> pages) {
         try {
-            Page page = deadline.await(ask(true));
+            Page page = Patience.await(peers, node, ask(true), deadline, () -> true);
             while (true) {
                 // The worker fills the next page while this one is passed on, so there is no need to ask ahead.
                 pages.accept(page);
@@ -56,7 +54,7 @@ final class RemoteTask {
 
     /** For a node that has gone silent, whose answer would otherwise be awaited until the deadline. */
     void abandon() {
-        fail(DuckErrors.failure(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node)));
+        fail(Patience.silenceOf(node));
     }
 
     private synchronized CompletableFuture<Page> ask(boolean first) {

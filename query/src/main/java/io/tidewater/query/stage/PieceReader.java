@@ -6,6 +6,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.scan.Patience;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.HashMap;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
 public final class PieceReader {
     private static final Logger LOG = LoggerFactory.getLogger(PieceReader.class);
     private static final int MAX_ATTEMPTS = 4;
-    private static final long LIVENESS_CHECK_MILLIS = 100;
 
     /** The rows stand for exactly the cut without the uncovered ranges. The caller closes them. */
     public record Read(BatchStream rows, PositionRanges uncovered) {}
@@ -176,23 +176,23 @@ public final class PieceReader {
             return requests;
         }
 
-        /** Null if the node fails, or is declared down while it is silent. */
+        /** Null if the node fails, freezes or is declared down. */
         private ReadProtocol.@Nullable Opened await(String node, CompletableFuture<ReadProtocol.Opened> reply) {
-            while (true) {
-                try {
-                    return deadline.atMostMillis(LIVENESS_CHECK_MILLIS).await(reply);
-                } catch (TidewaterException e) {
-                    if (deadline.hasPassed() || Thread.currentThread().isInterrupted()) {
-                        throw e;
-                    }
-                    boolean running = Owners.of(parts.cluster().state(), Set.of(), node)
-                            .running()
-                            .contains(node);
-                    if (reply.isCompletedExceptionally() || !running) {
-                        LOG.debug("Reading pieces on {} failed", node, e);
-                        return null;
-                    }
+            try {
+                return Patience.await(
+                        parts.node().peers(),
+                        node,
+                        reply,
+                        deadline,
+                        () -> Owners.of(parts.cluster().state(), Set.of(), node)
+                                .running()
+                                .contains(node));
+            } catch (TidewaterException e) {
+                if (deadline.hasPassed() || Thread.currentThread().isInterrupted()) {
+                    throw e;
                 }
+                LOG.debug("Reading pieces on {} failed", node, e);
+                return null;
             }
         }
     }

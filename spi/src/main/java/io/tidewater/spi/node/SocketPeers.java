@@ -6,6 +6,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Connection;
 import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
@@ -41,6 +42,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Network network;
     private final Dispatcher<Caller> dispatcher;
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final Probes probes = new Probes(this);
     private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
     private final Map<String, String> lastRefusals = new ConcurrentHashMap<>();
     private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
@@ -50,6 +52,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
         this.hello = Hello.ofNode(nodeId, secret);
         this.network = network;
         this.dispatcher = dispatcher;
+        dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
     @Override
@@ -98,6 +101,11 @@ public final class SocketPeers implements Peers, AutoCloseable {
     @Override
     public void onDisconnect(Consumer<String> listener) {
         disconnectListeners.add(listener);
+    }
+
+    @Override
+    public long silentMillis(String nodeId) {
+        return probes.silentMillis(nodeId);
     }
 
     @Override
