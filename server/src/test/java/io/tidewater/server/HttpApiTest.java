@@ -48,6 +48,27 @@ class HttpApiTest {
     }
 
     @Test
+    void aTimeWithAnOffsetMeansTheSameAsAParameterAndInAWrite() {
+        String time = "2027-01-05T10:00:00+02:00";
+        cluster.sql(0, "ALTER TABLE " + table + " ADD COLUMN ts TIMESTAMP");
+        cluster.write(0, table, "", "{\"id\":1,\"ts\":\"%s\"}".formatted(time)).ok();
+        cluster.post(
+                        1,
+                        "/v1/sql",
+                        Map.of("sql", "INSERT INTO " + table + " VALUES (2, $1, $2)", "params", List.of(time, time)))
+                .ok();
+
+        assertThat(rows(
+                        2,
+                        Map.of(
+                                "sql",
+                                "SELECT ts, note FROM " + table + " WHERE ts = $1 ORDER BY id",
+                                "params",
+                                List.of(time))))
+                .isEqualTo("[[\"2027-01-05T08:00:00\",null],[\"2027-01-05T08:00:00\",\"%s\"]]".formatted(time));
+    }
+
+    @Test
     void aWritePassesEveryStageAndAnyNodeAnswersForIt() {
         cluster.sql(
                 1, "CREATE MATERIALIZED VIEW %s_n AS SELECT id, count(*) AS n FROM %<s GROUP BY id".formatted(table));

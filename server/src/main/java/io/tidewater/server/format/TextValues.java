@@ -15,8 +15,10 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Each type's values as text, the same in JSON and CSV and in both directions. */
@@ -75,6 +77,16 @@ public final class TextValues {
             case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
             case Object other -> other.toString();
         };
+    }
+
+    /** An ISO 8601 time as a write would store it, or empty if the text is none. */
+    public static Optional<String> inUtc(String time) {
+        try {
+            long micros = IsoTime.parseTimestamp(time.toCharArray(), 0, time.length());
+            return Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
     }
 
     private static String infinity(long sign) {

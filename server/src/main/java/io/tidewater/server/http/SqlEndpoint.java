@@ -2,12 +2,15 @@ package io.tidewater.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.server.format.RowFormat;
+import io.tidewater.server.format.TextValues;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;
@@ -15,10 +18,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
 public final class SqlEndpoint {
+    private static final Pattern ENDS_IN_OFFSET =
+            Pattern.compile("[\\d-]{10}[T ][\\d:.]+[+-](?!00(:?00)?$)[\\d:]{2,5}");
+
     private final Services services;
 
     public SqlEndpoint(Services services, HttpRoutes routes) {
@@ -30,17 +38,19 @@ public final class SqlEndpoint {
         Arguments arguments = Arguments.ofBody(exchange, "sql", "params", "after", "at", "stale_ok", "level", "format");
         List<@Nullable Object> params = new ArrayList<>();
         arguments.list("params").forEach(value -> params.add(parameter(value)));
-        QueryRequest request = new QueryRequest(
-                arguments.text("sql"),
-                params,
-                arguments.tokens("after"),
-                arguments.tokens("at"),
-                arguments.flag("stale_ok"),
-                arguments.level(),
-                arguments.deadline().remainingMillis());
+        Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
         services.workers()
                 .query(() -> {
+                    String sql = arguments.text("sql");
+                    QueryRequest request = new QueryRequest(
+                            sql,
+                            applyOffsets(sql, params, exchange),
+                            arguments.tokens("after"),
+                            arguments.tokens("at"),
+                            arguments.flag("stale_ok"),
+                            arguments.level(),
+                            deadline.remainingMillis());
                     try (QueryResult result = services.sql().execute(request, exchange.access())) {
                         exchange.whenAbandoned().thenRun(result::close);
                         answer(exchange, result, format);
@@ -50,6 +60,29 @@ public final class SqlEndpoint {
                     return Empty.VALUE;
                 })
                 .join();
+    }
+
+    /** A write converts a TIMESTAMP with an offset to UTC, while SQL would drop the offset. Parameters follow the write. */
+    private List<@Nullable Object> applyOffsets(String sql, List<@Nullable Object> params, Exchange exchange) {
+        if (params.stream().allMatch(value -> utcOfOffsetTime(value).isEmpty())) {
+            return params;
+        }
+        List<ResultColumn> types =
+                services.sql().describe(sql, exchange.access()).parameters();
+        List<@Nullable Object> converted = new ArrayList<>(params);
+        for (int index = 0; index < Math.min(types.size(), params.size()); index++) {
+            Optional<String> utc = utcOfOffsetTime(params.get(index));
+            if (utc.isPresent() && types.get(index).sqlType().equals("TIMESTAMP")) {
+                converted.set(index, utc.get());
+            }
+        }
+        return converted;
+    }
+
+    private static Optional<String> utcOfOffsetTime(@Nullable Object value) {
+        return value instanceof String text && ENDS_IN_OFFSET.matcher(text).matches()
+                ? TextValues.inUtc(text)
+                : Optional.empty();
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
