@@ -157,8 +157,7 @@ public final class LocalCluster {
 
     /** Starts whichever processes are not running, and returns when all serve. */
     public void up(Deadline deadline, Consumer<String> progress) {
-        up(ownStore(), deadline, progress);
-        up(plan().nodeIds(), deadline, progress);
+        up(names(), deadline, progress);
     }
 
     /** The same for some of the processes. It says what it waits for when that takes long. */

@@ -79,9 +79,6 @@ public final class BatchBuilder {
         int rows = rowCount();
         List<ColumnBuilder> kept = new ArrayList<>(columns.size());
         for (ColumnBuilder column : columns) {
-            while (column.rowCount() < rows) {
-                column.addNull();
-            }
             if (!omitNullColumns || !column.isAllNull()) {
                 kept.add(column);
             }
@@ -89,6 +86,7 @@ public final class BatchBuilder {
         if (kept.isEmpty() && !columns.isEmpty()) {
             kept.add(columns.getFirst());
         }
+        kept.forEach(column -> column.addNulls(rows - column.rowCount()));
         byte[] out = new byte[Math.toIntExact(sizeBytes(kept))];
         ByteBuffer header = ByteBuffer.wrap(out).order(ByteOrder.LITTLE_ENDIAN);
         header.put((byte) ColumnBatch.VERSION)

@@ -1,14 +1,10 @@
 package io.tidewater.core.batch;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.charset.CharacterCodingException;
 import java.time.LocalDate;
 import java.util.function.IntPredicate;
 
@@ -124,7 +120,12 @@ public final class BatchCheck {
                         "the value has too many digits",
                         row -> vector.decimalAt(row).precision()
                                 <= vector.type().precision());
-            case TEXT -> verifyEach(vector, column, "the text is not UTF-8", row -> isUtf8(vector.sliceAt(row)));
+            case TEXT -> {
+                int row = Utf8.firstInvalidRow(vector);
+                if (row >= 0) {
+                    throw invalidValue(row, column, "the text is not UTF-8");
+                }
+            }
             default -> {}
         }
     }
@@ -134,15 +135,6 @@ public final class BatchCheck {
             if (!valid.test(row)) {
                 throw invalidValue(row, column, cause);
             }
-        }
-    }
-
-    private static boolean isUtf8(MemorySegment text) {
-        try {
-            UTF_8.newDecoder().decode(text.asByteBuffer());
-            return true;
-        } catch (CharacterCodingException e) {
-            return false;
         }
     }
 

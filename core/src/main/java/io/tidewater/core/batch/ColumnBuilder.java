@@ -12,6 +12,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteOrder;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -64,6 +66,17 @@ public final class ColumnBuilder {
         }
     }
 
+    public void addNulls(int count) {
+        nulls.set(rows, rows + count);
+        int width = widthBytes == 0 ? Integer.BYTES : widthBytes;
+        int offset = claim(count * width);
+        rows += count - 1;
+        Arrays.fill(values, offset, valueBytes, (byte) 0);
+        for (; widthBytes == 0 && offset < valueBytes; offset += width) {
+            INT.set(values, offset, dataBytes);
+        }
+    }
+
     public void addBoolean(boolean value) {
         int offset = claim(1);
         values[offset] = (byte) (value ? 1 : 0);
@@ -97,11 +110,29 @@ public final class ColumnBuilder {
         addBytes(MemorySegment.ofArray(value.getBytes(UTF_8)));
     }
 
+    /** @throws IllegalArgumentException if the characters have half of a surrogate pair; nothing is added then */
+    public void addText(char[] text, int offset, int length) {
+        reserveData(length);
+        int seen = 0;
+        for (int index = 0; index < length; index++) {
+            seen |= text[offset + index];
+            data[dataBytes + index] = (byte) text[offset + index];
+        }
+        if (seen < 0x80) {
+            dataBytes += length;
+            addInt(dataBytes);
+            return;
+        }
+        try {
+            addBytes(MemorySegment.ofBuffer(UTF_8.newEncoder().encode(CharBuffer.wrap(text, offset, length))));
+        } catch (CharacterCodingException e) {
+            throw new IllegalArgumentException(e);
+        }
+    }
+
     public void addBytes(MemorySegment value) {
         int length = Math.toIntExact(value.byteSize());
-        if (data.length - dataBytes < length) {
-            data = Arrays.copyOf(data, Math.max(Math.addExact(dataBytes, length), data.length * 2));
-        }
+        reserveData(length);
         MemorySegment.copy(value, ValueLayout.JAVA_BYTE, 0, data, dataBytes, length);
         dataBytes += length;
         addInt(dataBytes);
@@ -208,6 +239,12 @@ public final class ColumnBuilder {
 
     private static BigDecimal exact(Number number) {
         return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
+    }
+
+    private void reserveData(int length) {
+        if (data.length - dataBytes < length) {
+            data = Arrays.copyOf(data, Math.max(Math.addExact(dataBytes, length), data.length * 2));
+        }
     }
 
     private int claim(int length) {

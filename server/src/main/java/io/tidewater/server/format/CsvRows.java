@@ -19,7 +19,10 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Reads rows from CSV with a header line. An empty field is null, except that a quoted one in TEXT is the empty text. */
+/**
+ * Reads rows from CSV with a header line. An empty field is null, except that a quoted one in TEXT is the empty text. So an
+ * empty line is a row if there is one column, and is otherwise skipped.
+ */
 final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
     private static final int MAX_HEADER_LENGTH = 1 << 20;
 
@@ -42,6 +45,7 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
                     .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                     .allowUnclosedQuote(false)
+                    .skipEmptyLines(false)
                     .maxBufferSize(ColumnBatch.MAX_WRITE_BYTES * 2)
                     .build(new CsvRows(rows), text)
                     .forEach(_ -> {});
@@ -97,12 +101,12 @@ final class CsvRows extends AbstractBaseCsvCallbackHandler<Boolean> {
 
     @Override
     protected Boolean buildRecord() {
-        if (getRecordType() != RecordType.DATA) {
+        if (getRecordType() != RecordType.DATA && columns.size() != 1) {
             return false;
         }
         if (columns.isEmpty()) {
             columns = rows.columns(header);
-        } else if (getFieldCount() < columns.size()) {
+        } else if (Math.max(1, getFieldCount()) < columns.size()) {
             throw wrongFieldCount("fewer");
         } else {
             rows.endRow();

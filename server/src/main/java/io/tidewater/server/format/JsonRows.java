@@ -36,7 +36,8 @@ final class JsonRows {
             }
         } catch (JsonProcessingException e) {
             int line = e.getLocation() == null ? 1 : e.getLocation().getLineNr();
-            throw rows.invalidRow("line %d: this is not valid JSON: %s".formatted(line, e.getOriginalMessage()));
+            throw rows.invalidRow("line %d: this is not valid JSON: %s"
+                    .formatted(line, e.getOriginalMessage().replaceFirst(" \\(\\w+ [^(]*\\[Source: .*", "")));
         }
     }
 

@@ -67,8 +67,8 @@ public final class RowAssembler {
         if (column.rowCount() > rows) {
             throw invalidValue(column, "it is given twice");
         }
-        while (column.rowCount() < rows) {
-            column.addNull();
+        if (column.rowCount() < rows) {
+            column.addNulls(rows - column.rowCount());
         }
     }
 
@@ -118,9 +118,7 @@ public final class RowAssembler {
         if (rows == 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The body has no rows");
         }
-        while (builder.rowCount() < rows) {
-            builder.column(0).addNull();
-        }
+        builder.column(0).addNulls(rows - builder.column(0).rowCount());
         rows = 0;
         return builder.buildForWrite();
     }

@@ -1,22 +1,19 @@
 package io.tidewater.server.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
-import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
@@ -53,13 +50,11 @@ public final class TextValues {
                 case DECIMAL -> column.add(parseExact(text, start, end));
                 case DATE -> column.addInt(IsoTime.parseDate(text, start, end));
                 case TIMESTAMP, TIMESTAMPTZ -> column.addLong(IsoTime.parseTimestamp(text, start, end));
-                case TEXT ->
-                    column.addBytes(
-                            MemorySegment.ofBuffer(UTF_8.newEncoder().encode(CharBuffer.wrap(text, start, length))));
+                case TEXT -> column.addText(text, start, length);
                 case BLOB -> column.add(Base64.getDecoder().decode(new String(text, start, end - start)));
                 case UUID -> column.add(parseUuid(new String(text, start, end - start)));
             }
-        } catch (IllegalArgumentException | ArithmeticException | CharacterCodingException e) {
+        } catch (IllegalArgumentException | ArithmeticException e) {
             String shown = new String(text, offset, Math.min(length, MAX_QUOTED_LENGTH))
                     + (length > MAX_QUOTED_LENGTH ? "..." : "");
             throw new IllegalArgumentException("'%s' is not a valid %s%s".formatted(shown, type, hint(type)), e);
@@ -98,6 +93,7 @@ public final class TextValues {
             case DATE -> "; write it as 2027-01-05";
             case TIMESTAMP, TIMESTAMPTZ -> "; write it as 2027-01-05T14:30:00";
             case BLOB -> "; write it in base64";
+            case TEXT -> "; it has half of a surrogate pair";
             case DECIMAL -> "; digits are never rounded away";
             default -> "";
         };
@@ -155,10 +151,18 @@ public final class TextValues {
     }
 
     private static UUID parseUuid(String text) {
-        UUID id = UUID.fromString(text);
-        if (!id.toString().equalsIgnoreCase(text)) {
+        // UUID.fromString would also take groups of other lengths, and signs.
+        if (text.length() != 36
+                || text.charAt(8) != '-'
+                || text.charAt(13) != '-'
+                || text.charAt(18) != '-'
+                || text.charAt(23) != '-') {
             throw new IllegalArgumentException();
         }
-        return id;
+        return new UUID(
+                HexFormat.fromHexDigitsToLong(text, 0, 8) << 32
+                        | HexFormat.fromHexDigitsToLong(text, 9, 13) << 16
+                        | HexFormat.fromHexDigitsToLong(text, 14, 18),
+                HexFormat.fromHexDigitsToLong(text, 19, 23) << 48 | HexFormat.fromHexDigitsToLong(text, 24, 36));
     }
 }

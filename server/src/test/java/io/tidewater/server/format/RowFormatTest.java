@@ -141,6 +141,27 @@ class RowFormatTest {
     }
 
     @Test
+    void aNullInTheOnlyColumnOfACsvIsARow() throws IOException {
+        Schema schema = schema(ColumnType.TEXT);
+        ColumnBatch rows = new BatchBuilder(schema.columns())
+                .addRow("a")
+                .addRow(new Object[1])
+                .addRow("")
+                .addRow(new Object[1])
+                .build();
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        RowFormat.CSV.write(result(schema, rows, null), out);
+
+        assertThat(bytesOf(RowFormat.CSV.read(new ByteArrayInputStream(out.toByteArray()), schema)))
+                .isEqualTo(bytesOf(rows));
+    }
+
+    @Test
+    void brokenJsonIsDescribedWithoutTheParsersOwnNotes() {
+        assertThatThrownBy(() -> read(RowFormat.JSON, "[{}")).hasMessageEndingWith("expected close marker for Array");
+    }
+
+    @Test
     void timestampsAgreeWithTheJavaLibrary() {
         SplittableRandom random = new SplittableRandom(7);
         for (int round = 0; round < 10_000; round++) {
