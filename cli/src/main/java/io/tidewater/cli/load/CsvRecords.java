@@ -120,7 +120,9 @@ final class CsvRecords implements Records {
     }
 
     private boolean repeatsHeader() {
-        return names.size() > 1 && row.getFields().equals(layout.header().getFields());
+        return names.size() > 1
+                && row.getField(0).equals(layout.header().getField(0))
+                && row.getFields().equals(layout.header().getFields());
     }
 
     private void verifyWidth() throws IOException {
@@ -128,7 +130,8 @@ final class CsvRecords implements Records {
         while (names.get(named - 1).isEmpty()) {
             named--;
         }
-        boolean spills = row.getFields().stream().skip(names.size()).anyMatch(field -> !field.isBlank());
+        boolean spills = row.getFieldCount() > names.size()
+                && row.getFields().stream().skip(names.size()).anyMatch(field -> !field.isBlank());
         if (row.getFieldCount() < named || spills) {
             throw new IOException("%s has %d fields, but the header on line %d has %d"
                     .formatted(place(), row.getFieldCount(), layout.header().getStartingLineNumber(), named));

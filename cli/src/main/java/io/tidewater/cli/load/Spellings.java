@@ -21,6 +21,7 @@ final class Spellings {
     private static final Pattern COMMA_NUMBER = number(".", ",");
     private static final Pattern NOT_FINITE = Pattern.compile("(?i)nan|[-+]?inf(inity)?");
 
+    private static final String ISO_SHAPE = "0000-00-00T00:00:00.0";
     private static final String TIME =
             "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?"
                     + "[ \u202F]?(?<half>[AP]M)? ?(?<zone>Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?";
@@ -63,7 +64,11 @@ final class Spellings {
     }
 
     private static @Nullable String standardNumber(String text, Pattern form, char mark) {
-        if (isDigits(text)) {
+        int point = mark == '.' ? text.indexOf('.') : -1;
+        int start = text.startsWith("-") ? 1 : 0;
+        if (point < 0
+                ? isDigits(text, start, text.length())
+                : isDigits(text, start, point) && isDigits(text, point + 1, text.length())) {
             return text;
         }
         if (!form.matcher(text).matches()) {
@@ -81,16 +86,19 @@ final class Spellings {
         return plain.toString();
     }
 
-    private static boolean isDigits(String text) {
-        for (int index = 0; index < text.length(); index++) {
+    private static boolean isDigits(String text, int start, int end) {
+        for (int index = start; index < end; index++) {
             if (text.charAt(index) < '0' || text.charAt(index) > '9') {
                 return false;
             }
         }
-        return !text.isEmpty();
+        return start < end;
     }
 
     private static @Nullable String standardTime(String text, List<Pattern> forms, ColumnType type) {
+        if (type.kind() != ColumnType.Kind.DATE && isIsoTime(text)) {
+            return text.replace(' ', 'T');
+        }
         for (Pattern form : forms) {
             Matcher parts = form.matcher(text);
             if (parts.matches()) {
@@ -107,6 +115,19 @@ final class Spellings {
         return null;
     }
 
+    /** The usual spelling, told without the patterns, which cost more than all else in a row. */
+    private static boolean isIsoTime(String text) {
+        int end = text.endsWith("Z") ? text.length() - 1 : text.length();
+        for (int index = 0; index < end; index++) {
+            char shape = ISO_SHAPE.charAt(Math.min(index, ISO_SHAPE.length() - 1));
+            char found = text.charAt(index);
+            if (shape == '0' ? found < '0' || found > '9' : found != shape && !(shape == 'T' && found == ' ')) {
+                return false;
+            }
+        }
+        return end >= ISO_SHAPE.length() || end == ISO_SHAPE.indexOf('.');
+    }
+
     private static String time(Matcher parts) {
         int hour = number(parts, "hour");
         if (parts.group("half") != null) {
@@ -120,7 +141,7 @@ final class Spellings {
     }
 
     private static int month(String text) {
-        if (isDigits(text)) {
+        if (isDigits(text, 0, text.length())) {
             return Integer.parseInt(text);
         }
         return Arrays.stream(Month.values())

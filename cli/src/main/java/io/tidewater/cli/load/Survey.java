@@ -5,9 +5,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -39,13 +37,16 @@ final class Survey {
     private final @Nullable Schema schema;
     private final LoadOptions options;
     private final List<Source> sources = new ArrayList<>();
-    private final Map<Column, Long> lastRowWithValue = new HashMap<>();
+    /** By field ID. */
+    private final long[] lastRowWithValue;
+
     private long rowCount;
 
     private Survey(Records records, @Nullable Schema schema, LoadOptions options) {
         this.records = records;
         this.schema = schema;
         this.options = options;
+        this.lastRowWithValue = new long[schema == null ? 0 : schema.lastFieldId() + 1];
     }
 
     /** Without a schema, it guesses one. An IOException says where the file is wrong or ambiguous. */
@@ -116,18 +117,26 @@ final class Survey {
                         && !trial.isHopeless()
                         && !Trial.isNull(field, records.form(index), trial.type, options)) {
                     trial.see(field, records, index, rowCount);
-                    if (source.target() != null
-                            && Long.valueOf(rowCount).equals(lastRowWithValue.put(source.target(), rowCount))) {
-                        throw new IOException("%s: column %s is given twice".formatted(records.place(), source.name()));
-                    }
+                    noteValue(source);
                 }
             }
         }
         for (Column column : schema == null ? List.<Column>of() : schema.columns()) {
-            if (!column.nullable() && lastRowWithValue.getOrDefault(column, 0L) != rowCount) {
+            if (!column.nullable() && lastRowWithValue[column.fieldId()] != rowCount) {
                 throw new IOException("%s, column %s: a value is required".formatted(records.place(), column.name()));
             }
         }
+    }
+
+    private void noteValue(Source source) throws IOException {
+        Column target = source.target();
+        if (target == null) {
+            return;
+        }
+        if (lastRowWithValue[target.fieldId()] == rowCount) {
+            throw new IOException("%s: column %s is given twice".formatted(records.place(), source.name()));
+        }
+        lastRowWithValue[target.fieldId()] = rowCount;
     }
 
     private List<Reading> readings() throws IOException {

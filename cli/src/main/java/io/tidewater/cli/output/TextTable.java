@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jline.utils.WCWidth;
 
 /** Aligned columns. It prints a page at a time, so a result of any length takes little memory and is never cut. */
@@ -37,7 +35,7 @@ public final class TextTable {
         List<String> row = harmless(cells);
         for (int column = 0; column < widths.length; column++) {
             widths[column] = Math.max(widths[column], Math.min(MAX_PADDED_WIDTH, widthOf(row.get(column))));
-            numeric[column] &= NUMBER.matcher(row.get(column)).matches();
+            numeric[column] = numeric[column] && NUMBER.matcher(row.get(column)).matches();
         }
         page.add(row);
         if (page.size() == PAGE_ROWS) {
@@ -58,29 +56,44 @@ public final class TextTable {
     }
 
     private void print(List<String> row) {
-        out.println(IntStream.range(0, widths.length)
-                .mapToObj(column -> {
-                    String padding = " ".repeat(Math.max(0, widths[column] - widthOf(row.get(column))));
-                    return numeric[column] ? padding + row.get(column) : row.get(column) + padding;
-                })
-                .collect(Collectors.joining("  "))
-                .stripTrailing());
+        StringBuilder line = new StringBuilder();
+        for (int column = 0; column < widths.length; column++) {
+            int padding = Math.max(0, widths[column] - widthOf(row.get(column)));
+            line.repeat(' ', numeric[column] ? padding : 0)
+                    .append(row.get(column))
+                    .repeat(' ', (numeric[column] ? 0 : padding) + 2);
+        }
+        // Unlike println, this does not flush.
+        out.write(line.toString().stripTrailing() + System.lineSeparator());
     }
 
     /** Stored text must not be able to send commands to the terminal. */
     private static List<String> harmless(List<String> cells) {
         return cells.stream()
-                .map(cell -> CONTROL.matcher(cell).replaceAll(found -> switch (found.group()) {
-                    case "\n" -> "\\\\n";
-                    case "\t" -> "\\\\t";
-                    default -> "\\\\x%02X".formatted((int) found.group().charAt(0));
-                }))
+                .map(cell -> isPlain(cell)
+                        ? cell
+                        : CONTROL.matcher(cell).replaceAll(found -> switch (found.group()) {
+                            case "\n" -> "\\\\n";
+                            case "\t" -> "\\\\t";
+                            default -> "\\\\x%02X".formatted((int) found.group().charAt(0));
+                        }))
                 .toList();
     }
 
+    private static boolean isPlain(String text) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < ' ' || text.charAt(index) > '~') {
+                return false;
+            }
+        }
+        return true;
+    }
+
     private static int widthOf(String text) {
-        return text.codePoints()
-                .map(point -> Math.max(0, WCWidth.wcwidth(point)))
-                .sum();
+        return isPlain(text)
+                ? text.length()
+                : text.codePoints()
+                        .map(point -> Math.max(0, WCWidth.wcwidth(point)))
+                        .sum();
     }
 }

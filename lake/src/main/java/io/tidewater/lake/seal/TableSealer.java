@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
 public final class TableSealer implements AutoCloseable {
     private static final long BUSY_TICK_MILLIS = 20;
+    private static final long RESTING_TICK_MILLIS = 250;
     private static final long IDLE_TICK_MILLIS = 500;
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
 
@@ -59,6 +60,7 @@ public final class TableSealer implements AutoCloseable {
     private final SealQueue queue;
     private @Nullable TablePlacement placement;
     private long markedVersion;
+    private long seenBytes;
 
     /** The newest revision that a file was written under. */
     private long revision;
@@ -117,6 +119,12 @@ public final class TableSealer implements AutoCloseable {
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
             return IDLE_TICK_MILLIS;
+        }
+        // A backlog that has stopped growing waits only for its time, or for progress to wake this loop.
+        boolean resting = queue.isEmpty() && load.tableBytes() == seenBytes && load.pressure() < SealQueue.PRESSURE;
+        seenBytes = load.tableBytes();
+        if (resting) {
+            return RESTING_TICK_MILLIS;
         }
         idle.set(false);
         return BUSY_TICK_MILLIS;

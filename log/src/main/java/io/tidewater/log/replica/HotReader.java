@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads committed records for queries and seals, on their own threads. */
@@ -71,22 +72,23 @@ public final class HotReader {
     public long[] ledPositions(long tableId, int partitionCount) {
         long[] positions = new long[partitionCount];
         Arrays.fill(positions, -1);
-        led(tableId).forEach(replica -> positions[replica.id().partition()] = replica.committedPosition());
+        forEachLed(tableId, replica -> positions[replica.id().partition()] = replica.committedPosition());
         return positions;
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#backlogBytes}. */
     public long sealableBytes(long tableId) {
-        return led(tableId).stream().mapToLong(Replica::sealableBytes).sum();
+        long[] bytes = {0};
+        forEachLed(tableId, replica -> bytes[0] += replica.sealableBytes());
+        return bytes[0];
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#unsealed}. It throws if a record fails its checksum. */
     public Unsealed unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
         record Claim(Replica replica, long bytes) {}
-        List<Claim> claims = led(tableId).stream()
-                .map(replica -> new Claim(replica, replica.sealableBytes()))
-                .sorted(Comparator.comparingLong(Claim::bytes))
-                .toList();
+        List<Claim> claims = new ArrayList<>();
+        forEachLed(tableId, replica -> claims.add(new Claim(replica, replica.sealableBytes())));
+        claims.sort(Comparator.comparingLong(Claim::bytes));
         PinnedRows rows = new PinnedRows(wal);
         List<Taken> taken = new ArrayList<>();
         long leftBytes = maxBytes;
@@ -140,15 +142,13 @@ public final class HotReader {
         }
     }
 
-    private List<Replica> led(long tableId) {
+    private void forEachLed(long tableId, Consumer<Replica> action) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
-        List<Replica> led = new ArrayList<>();
         for (int partition = 0; partition < replicas.length(); partition++) {
             Replica replica = replicas.get(partition);
             if (replica != null && replica.isLed()) {
-                led.add(replica);
+                action.accept(replica);
             }
         }
-        return led;
     }
 }

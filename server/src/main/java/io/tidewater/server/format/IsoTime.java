@@ -1,11 +1,12 @@
 package io.tidewater.server.format;
 
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Month;
 import java.time.Year;
 
 /**
- * Reads ISO 8601 dates and times from characters. It is here because {@code DateTimeFormatter} costs more for each
+ * Reads and writes ISO 8601 dates and times. It is here because {@code DateTimeFormatter} costs more for each
  * value than the whole rest of a row.
  */
 final class IsoTime {
@@ -39,6 +40,19 @@ final class IsoTime {
         }
         reader.require(reader.next == end);
         return micros;
+    }
+
+    /** As {@code DateTimeFormatter.ISO_LOCAL_DATE_TIME} writes it: always with seconds, and no zeros after them. */
+    static String format(LocalDateTime time) {
+        String text = time.toString();
+        if (time.getNano() == 0) {
+            return time.getSecond() == 0 ? text + ":00" : text;
+        }
+        int end = text.length();
+        while (text.charAt(end - 1) == '0') {
+            end--;
+        }
+        return text.substring(0, end);
     }
 
     private long date() {

@@ -97,6 +97,7 @@ public final class JsonResult {
                 case REAL -> json.writeNumber(vector.floatAt(row));
                 case DOUBLE -> json.writeNumber(vector.doubleAt(row));
                 case DECIMAL -> json.writeNumber(TextValues.format(vector, row));
+                case TEXT -> json.writeString(vector.textAt(row));
                 default -> json.writeString(TextValues.format(vector, row));
             }
         }

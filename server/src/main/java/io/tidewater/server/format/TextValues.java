@@ -10,7 +10,6 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -68,7 +67,7 @@ public final class TextValues {
             case LocalDate _ when Math.abs(column.intAt(row)) == Integer.MAX_VALUE -> infinity(column.intAt(row));
             case LocalDateTime _, Instant _
             when Math.abs(column.longAt(row)) == Long.MAX_VALUE -> infinity(column.longAt(row));
-            case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+            case LocalDateTime time -> IsoTime.format(time);
             case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
             case Object other -> other.toString();
         };

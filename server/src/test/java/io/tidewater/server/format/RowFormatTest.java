@@ -26,6 +26,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -173,6 +174,8 @@ class RowFormatTest {
                     .toCharArray();
             assertThat(IsoTime.parseTimestamp(text, 0, text.length))
                     .isEqualTo(time.getEpochSecond() * 1_000_000 + time.getNano() / 1_000);
+            LocalDateTime local = LocalDateTime.ofInstant(time, ZoneOffset.UTC);
+            assertThat(IsoTime.format(local)).isEqualTo(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(local));
         }
         for (String bad : List.of(
                 "2027-02-29",
