@@ -149,7 +149,7 @@ final class Admission {
         double growth = flow.fillPerSecond() - drainPerSecond();
         // Whichever budget is tightest is taken to fill in step with the bytes.
         double bytesPerFill =
-                fill > 0 && backlog.bytes() > 0 && fill > diskFill() ? backlog.bytes() / fill : limits.backlogBytes();
+                fill > 0 && backlog.bytes() > 0 && fill > diskFill(0) ? backlog.bytes() / fill : limits.backlogBytes();
         double roomBytes = Math.max(0, SHARED - fill) * bytesPerFill;
         double headroom = roomBytes == 0 ? 0 : growth > 0 ? roomBytes / growth : Load.AMPLE_SECONDS;
         return new Load(
@@ -164,14 +164,20 @@ final class Admission {
         return local.world().storeKnownDown() ? 0 : flow.drainPerSecond();
     }
 
+    /** A huge batch was admitted as half a budget. The rest of it makes the node full, but leaves the room for fences. */
     private double budgetFill() {
-        double bytes = (double) backlog.bytes() / limits.backlogBytes();
-        double records = (double) backlog.records() / limits.backlogRecords();
-        return Math.max(Math.max(bytes, records), diskFill());
+        long hugeBytes = Math.max(0, backlog.largestRecordBytes() - limits.backlogBytes() / 2);
+        return Math.max(Math.min(1, fillWithout(0)), fillWithout(hugeBytes));
     }
 
-    private double diskFill() {
-        long beyondAllowance = local.wal().sizeBytes() - 3 * trimmer.allowanceBytes();
+    private double fillWithout(long ignoredBytes) {
+        double bytes = (double) (backlog.bytes() - ignoredBytes) / limits.backlogBytes();
+        double records = (double) backlog.records() / limits.backlogRecords();
+        return Math.max(Math.max(bytes, records), diskFill(ignoredBytes));
+    }
+
+    private double diskFill(long ignoredBytes) {
+        long beyondAllowance = local.wal().sizeBytes() - ignoredBytes - 3 * trimmer.allowanceBytes();
         return (double) beyondAllowance / DISK_FACTOR / limits.backlogBytes();
     }
 

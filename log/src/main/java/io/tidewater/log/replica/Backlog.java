@@ -8,6 +8,9 @@ public final class Backlog {
     /** Of the snapshots that the log must keep. */
     long snapshotBytes;
 
+    /** No record in the backlog is larger. */
+    long largestRecordBytes;
+
     long records;
     long producers;
     long addedBytes;
@@ -15,6 +18,10 @@ public final class Backlog {
 
     public long bytes() {
         return bytes;
+    }
+
+    public long largestRecordBytes() {
+        return largestRecordBytes;
     }
 
     public long records() {

@@ -374,6 +374,7 @@ public final class Replica {
         }
         uncommittedBytes += sizeBytes;
         backlog.addedBytes += sizeBytes;
+        backlog.largestRecordBytes = Math.max(backlog.largestRecordBytes, sizeBytes);
         count(sizeBytes, 1);
     }
 
@@ -392,6 +393,7 @@ public final class Replica {
         backlogRecords += records;
         backlog.bytes += bytes;
         backlog.records += records;
+        backlog.largestRecordBytes = Math.min(backlog.largestRecordBytes, backlog.bytes);
     }
 
     private void publish() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -66,6 +67,24 @@ class BudgetTest {
         scene.settle();
 
         assertThat(scene.node(0).log().load().backlogBytes()).isCloseTo(backlogBytes, withinPercentage(0.1));
+    }
+
+    @Test
+    void aBatchLargerThanTheBudgetLeavesRoomForStatusCalls() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        int rows = (int) (2 * Scene.BUDGET_BYTES / Long.BYTES);
+        assertThat(scene.write(0, rows, Level.REPLICATED).problem()).isNull();
+        scene.scheduler.runFor(500);
+        Write refused = scene.world.promises.newWrite(0, "p", 0, 1);
+        assertThat(scene.write(refused, Level.REPLICATED).is(ErrorCode.OVERLOADED))
+                .isTrue();
+
+        Reply<WriteStatus> status =
+                scene.ask(listener -> scene.requests.status(scene.world.leader(0), refused, 0, listener));
+
+        assertThat(status.problem()).isNull();
+        assertThat(status.value().written()).isFalse();
     }
 
     @Test
