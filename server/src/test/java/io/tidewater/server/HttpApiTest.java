@@ -48,6 +48,21 @@ class HttpApiTest {
     }
 
     @Test
+    void aRetryMatchesItsOriginalAfterAColumnIsWidened() {
+        cluster.sql(0, "ALTER TABLE " + table + " ADD COLUMN n INTEGER");
+        cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1,\"n\":7}").ok();
+        cluster.sql(0, "ALTER TABLE " + table + " ALTER COLUMN n TYPE BIGINT");
+
+        JsonNode retry = cluster.write(1, table, "producer=p&sequence=0", "{\"id\":1,\"n\":7}")
+                .ok();
+
+        assertThat(retry.get("duplicate").asBoolean()).isTrue();
+        cluster.write(1, table, "producer=p&sequence=0", "{\"id\":1,\"n\":8}").error(409, "SEQUENCE_REUSED");
+        cluster.write(1, table, "producer=p&sequence=0", "{\"id\":1,\"n\":7000000000}")
+                .error(409, "SEQUENCE_REUSED");
+    }
+
+    @Test
     void aTimeWithAnOffsetMeansTheSameAsAParameterAndInAWrite() {
         String time = "2027-01-05T10:00:00+02:00";
         cluster.sql(0, "ALTER TABLE " + table + " ADD COLUMN ts TIMESTAMP");

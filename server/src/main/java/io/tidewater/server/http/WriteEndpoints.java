@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
@@ -24,6 +25,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 
 /** Writes, status calls, and what a writer needs to know of a table. */
 public final class WriteEndpoints {
@@ -90,7 +93,7 @@ public final class WriteEndpoints {
         int partition = producer.isEmpty()
                 ? services.writes().anyPartition(placement)
                 : PartitionId.ofProducer(producer, table.partitionCount());
-        return services.writes()
+        Function<ColumnBatch, CompletableFuture<WriteAck>> send = rows -> services.writes()
                 .write(
                         table,
                         new WriteRequest(
@@ -101,8 +104,40 @@ public final class WriteEndpoints {
                                 generation,
                                 level,
                                 deadline.remainingMillis(),
-                                batch),
+                                rows),
                         exchange.access());
+        return send.apply(batch)
+                .exceptionallyCompose(
+                        failure -> TidewaterException.from(failure).code() == ErrorCode.SEQUENCE_REUSED
+                                ? CompletableFuture.supplyAsync(
+                                        () -> retryWithEarlierTypes(exchange, table, send, failure),
+                                        Thread::startVirtualThread)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    /** A retry has other bytes than its original if a column was widened between them. */
+    private WriteAck retryWithEarlierTypes(
+            Exchange exchange,
+            TableDefinition table,
+            Function<ColumnBatch, CompletableFuture<WriteAck>> send,
+            Throwable reused) {
+        for (int version = table.schema().version() - 1; version >= 1; version--) {
+            Schema later = table.schema(version + 1);
+            if (table.schema(version).columns().stream()
+                    .anyMatch(column -> later.find(column.fieldId())
+                            .filter(changed -> !changed.type().equals(column.type()))
+                            .isPresent())) {
+                try {
+                    return send.apply(decode(exchange, table.schema(version))).join();
+                } catch (CompletionException e) {
+                    ErrorCode code = TidewaterException.from(e).code();
+                    if (code != ErrorCode.SEQUENCE_REUSED && code != ErrorCode.INVALID_ROW) {
+                        throw e;
+                    }
+                }
+            }
+        }
+        throw TidewaterException.from(reused);
     }
 
     private ColumnBatch decode(Exchange exchange, Schema schema) {
