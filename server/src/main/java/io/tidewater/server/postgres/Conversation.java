@@ -2,7 +2,6 @@ package io.tidewater.server.postgres;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.session.Portal;
 import io.tidewater.server.postgres.session.Prepared;
 import io.tidewater.server.postgres.session.Runner;
@@ -180,13 +179,12 @@ final class Conversation {
         Optional<RowEncoder> rows;
         if (ofStatement) {
             Prepared prepared = session.statements().get(name);
-            List<ResultColumn> columns = runner.describe(prepared);
+            rows = runner.describe(prepared);
             List<Integer> oids = runner.parameterOids(prepared);
             out.send('t', body -> {
                 body.writeShort(oids.size());
                 oids.forEach(body::writeInt);
             });
-            rows = columns.isEmpty() ? Optional.empty() : Optional.of(new RowEncoder(columns, List.of()));
         } else {
             rows = runner.describe(session.portals().get(name));
         }

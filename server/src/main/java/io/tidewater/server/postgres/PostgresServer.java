@@ -97,6 +97,10 @@ public final class PostgresServer implements AutoCloseable {
         Thread.ofPlatform().name("postgres-listener").daemon().start(this::acceptAll);
     }
 
+    int port() {
+        return listener.getLocalPort();
+    }
+
     @Override
     public void close() {
         closeQuietly(listener);

@@ -7,7 +7,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowAssembler;
 import io.tidewater.server.postgres.statement.Lexer;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Collects the rows of one COPY into one batch, from bytes that may be cut anywhere. As in PostgreSQL, a quote may
@@ -26,6 +26,7 @@ import java.util.Optional;
  */
 public final class CopyDecoder {
     private static final byte[] END_MARK = {'\\', '.'};
+    private static final Pattern BARE_UUID = Pattern.compile("^(\\w{8})(\\w{4})(\\w{4})(\\w{4})(\\w{12})$");
 
     private final CopyFormat format;
     private final byte[] nullBytes;
@@ -167,15 +168,19 @@ public final class CopyDecoder {
             return;
         }
         int count = decode();
-        ColumnType.Kind kind = column.column().type().kind();
-        if (kind != ColumnType.Kind.BLOB && kind != ColumnType.Kind.BOOLEAN) {
-            rows.addText(column, characters, 0, count);
-            return;
-        }
         try {
-            String text = new String(characters, 0, count);
-            column.add(
-                    kind == ColumnType.Kind.BLOB ? TextFormat.parseBytes(text) : Parameters.parseBoolean(text.strip()));
+            switch (column.column().type().kind()) {
+                case BLOB -> column.add(TextFormat.parseBytes(new String(characters, 0, count)));
+                case BOOLEAN -> column.addBoolean(Parameters.parseBoolean(new String(characters, 0, count).strip()));
+                case UUID -> {
+                    char[] text = BARE_UUID
+                            .matcher(new String(characters, 0, count))
+                            .replaceFirst("$1-$2-$3-$4-$5")
+                            .toCharArray();
+                    rows.addText(column, text, 0, text.length);
+                }
+                default -> rows.addText(column, characters, 0, count);
+            }
         } catch (IllegalArgumentException e) {
             throw rows.invalidValue(column, String.valueOf(e.getMessage()));
         }

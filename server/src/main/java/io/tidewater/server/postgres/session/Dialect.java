@@ -5,6 +5,7 @@ import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
 import io.tidewater.spi.cluster.Cluster;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,8 @@ import java.util.regex.Pattern;
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
     private static final Pattern HEX_BYTES = Pattern.compile("\\\\x\\p{XDigit}*+");
+    private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,38}(\\.\\d{1,38})?([eE][-+]?\\d\\d?)?");
+    private static final int CAST_LEXEMES = 3;
 
     private final Session session;
     private final Cluster cluster;
@@ -29,7 +32,7 @@ final class Dialect implements CatalogRewriter.Context {
 
     /** An INSERT's parameters take their columns' types, so they need no casts. */
     String change(String sql) {
-        return sql.contains("\\x") ? respell(sql, List.of()) : sql;
+        return sql.contains("::") ? respell(sql, List.of()) : sql;
     }
 
     @Override
@@ -56,10 +59,11 @@ final class Dialect implements CatalogRewriter.Context {
             Lexeme lexeme = lexemes.get(index);
             Optional<String> replacement = lexeme.kind() == Lexeme.Kind.PARAMETER
                     ? typed(lexeme, declaredOids)
-                    : bytes(lexemes.subList(index, lexemes.size()));
+                    : literal(lexemes.subList(index, lexemes.size()));
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());
-                copied = lexeme.end();
+                copied = lexemes.get(lexeme.kind() == Lexeme.Kind.STRING ? index + CAST_LEXEMES - 1 : index)
+                        .end();
             }
         }
         return result.append(sql, copied, sql.length()).toString();
@@ -73,15 +77,23 @@ final class Dialect implements CatalogRewriter.Context {
                         .map(type -> "CAST(%s AS %s)".formatted(parameter.value(), type));
     }
 
-    /** {@code '\x0102'::bytea} is two bytes to a driver, where DuckDB would read one byte and two digits. */
-    private static Optional<String> bytes(List<Lexeme> rest) {
-        boolean found = rest.size() > 2
-                && rest.getFirst().kind() == Lexeme.Kind.STRING
-                && rest.get(1).is("::")
-                && rest.get(2).is("bytea")
-                && HEX_BYTES.matcher(rest.getFirst().value()).matches();
-        return found
-                ? Optional.of("from_hex('%s')".formatted(rest.getFirst().value().substring(2)))
+    /**
+     * Drivers spell values as strings with casts, two of which DuckDB would misread: {@code '\x0102'::bytea} as one byte
+     * and two digits, and {@code '0.0001'::numeric} as a decimal with three places.
+     */
+    private static Optional<String> literal(List<Lexeme> rest) {
+        if (rest.size() < CAST_LEXEMES
+                || rest.getFirst().kind() != Lexeme.Kind.STRING
+                || !rest.get(1).is("::")
+                || (rest.size() > CAST_LEXEMES && rest.get(CAST_LEXEMES).is("("))) {
+            return Optional.empty();
+        }
+        String text = rest.getFirst().value();
+        if (rest.get(2).is("bytea") && HEX_BYTES.matcher(text).matches()) {
+            return Optional.of("from_hex('%s')".formatted(text.substring(2)));
+        }
+        return rest.get(2).is("numeric") && DECIMAL.matcher(text).matches()
+                ? Optional.of("(%s)".formatted(new BigDecimal(text).toPlainString()))
                 : Optional.empty();
     }
 }

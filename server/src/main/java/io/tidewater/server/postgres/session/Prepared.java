@@ -3,6 +3,8 @@ package io.tidewater.server.postgres.session;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.PostgresType;
+import io.tidewater.server.postgres.types.RowEncoder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,12 @@ public final class Prepared {
     public Prepared(Statement statement, List<Integer> declaredOids) {
         this.statement = statement;
         this.declaredOids = declaredOids;
+    }
+
+    /** A decimal parameter brings its own scale, which a column may inherit. */
+    RowEncoder encoder(List<ResultColumn> columns, List<Boolean> formats) {
+        List<Integer> oids = parameterOids == null ? declaredOids : parameterOids;
+        return new RowEncoder(columns, formats, !oids.contains(PostgresType.NUMERIC.oid()));
     }
 
     public int declaredOid(int index) {

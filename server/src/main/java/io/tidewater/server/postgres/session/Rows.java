@@ -104,7 +104,11 @@ final class Rows {
         if (PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
             return actual;
         }
-        BatchBuilder converted = builderOf(List.of(shown.get(index)));
+        // PostgreSQL's numeric has no fixed scale, so a whole number keeps its own.
+        boolean wholeAsNumeric = PostgresType.of(shown.get(index)) == PostgresType.NUMERIC
+                && actual.type().fitsIn(ColumnType.BIGINT);
+        BatchBuilder converted =
+                builderOf(List.of(wholeAsNumeric ? ResultColumn.of("", ColumnType.decimal(38, 0)) : shown.get(index)));
         try {
             for (int each = 0; each < actual.rowCount(); each++) {
                 if (actual.isNull(each)) {

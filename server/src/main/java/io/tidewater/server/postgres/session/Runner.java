@@ -38,11 +38,11 @@ public final class Runner {
         copies = new Copies(session, in, out, memory);
     }
 
-    /** The columns of the statement's result, found without running it. There are none if it gives no rows. */
-    public List<ResultColumn> describe(Prepared prepared) {
+    /** The columns of the statement's result, if it has one, found without running it. */
+    public Optional<RowEncoder> describe(Prepared prepared) {
         List<ResultColumn> columns = analyze(prepared).columns();
         prepared.promised = columns;
-        return columns;
+        return columns.isEmpty() ? Optional.empty() : Optional.of(prepared.encoder(columns, List.of()));
     }
 
     public List<Integer> parameterOids(Prepared prepared) {
@@ -131,7 +131,7 @@ public final class Runner {
         List<Boolean> formats = portal.formats.isEmpty() && portal.prepared.statement instanceof Statement.Fetch fetch
                 ? session.portals().get(fetch.name()).formats
                 : portal.formats;
-        return new RowEncoder(rows.columns(), formats);
+        return portal.prepared.encoder(rows.columns(), formats);
     }
 
     private void send(Portal portal, Rows rows, long maxRows) {

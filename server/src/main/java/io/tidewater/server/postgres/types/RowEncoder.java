@@ -12,8 +12,11 @@ public final class RowEncoder {
     private final List<ResultColumn> columns;
     private final PostgresType[] types;
     private final boolean[] binary;
+    private final boolean scalesAreFixed;
 
-    public RowEncoder(List<ResultColumn> columns, List<Boolean> formats) {
+    /** JDBC rounds to the scale that it was once told, so none is told unless every run has the same. */
+    public RowEncoder(List<ResultColumn> columns, List<Boolean> formats, boolean scalesAreFixed) {
+        this.scalesAreFixed = scalesAreFixed;
         this.columns = columns;
         types = columns.stream().map(PostgresType::of).toArray(PostgresType[]::new);
         binary = spread(formats, columns.size());
@@ -40,7 +43,10 @@ public final class RowEncoder {
                     .writeShort(0)
                     .writeInt(types[index].oid())
                     .writeShort(types[index].lengthBytes())
-                    .writeInt(PostgresType.modifier(columns.get(index).carrier()))
+                    .writeInt(
+                            scalesAreFixed
+                                    ? PostgresType.modifier(columns.get(index).carrier())
+                                    : -1)
                     .writeShort(binary[index] ? 1 : 0);
         }
     }

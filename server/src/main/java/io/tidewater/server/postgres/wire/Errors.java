@@ -25,7 +25,7 @@ public final class Errors {
             words("not supported|does not support", SqlState.NOT_SUPPORTED),
             words("^Binder Error|^Catalog Error", SqlState.INVALID_STATEMENT));
 
-    private static final Pattern NULL_REFUSED = Pattern.compile("(?i)not be null|not null");
+    private static final Pattern NULL_REFUSED = Pattern.compile("(?i)not be null|not null|is required");
 
     private Errors() {}
 

@@ -1,0 +1,167 @@
+"""The PostgreSQL port, through psycopg and psql."""
+
+import datetime as dt
+import subprocess
+import uuid
+from collections.abc import Iterator
+from decimal import Decimal
+
+import psycopg
+import pytest
+from conftest import Cluster
+
+VALUES = {
+    "BOOLEAN": False,
+    "INTEGER": -7,
+    "BIGINT": -(2**63),
+    "REAL": 0.5,
+    "DOUBLE": 1e-310,
+    "DECIMAL(38, 10)": Decimal("10000.0000000100"),
+    "DATE": dt.date(1, 1, 1),
+    "TIMESTAMP": dt.datetime(1969, 12, 31, 23, 59, 59, 999_999),
+    "TIMESTAMPTZ": dt.datetime(2027, 1, 5, 12, tzinfo=dt.timezone(dt.timedelta(hours=-3.5))),
+    "TEXT": "tab\t'quote' \\x41 🌊",
+    "BLOB": bytes(range(256)),
+    "UUID": uuid.UUID(int=2**127 + 5),
+}
+
+# The shape in which Grafana's query editor asks whether a schema is on the search path.
+ON_PATH = """quote_ident(table_schema) IN (
+    SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+    FROM generate_series(
+        array_lower(string_to_array(current_setting('search_path'), ','), 1),
+        array_upper(string_to_array(current_setting('search_path'), ','), 1)) as i,
+      string_to_array(current_setting('search_path'), ',') s)"""
+
+
+def url_of(cluster: Cluster, node: int = 0) -> str:
+    return f"postgresql://tidewater@{cluster.record['nodes'][node]['postgres']}/tidewater"
+
+
+@pytest.fixture
+def connection(cluster: Cluster) -> Iterator[psycopg.Connection]:
+    with psycopg.connect(url_of(cluster), autocommit=True) as opened:
+        yield opened
+
+
+def psql(cluster: Cluster, script: str) -> list[str]:
+    arguments = ["psql", "-XAt", "-v", "ON_ERROR_STOP=1", url_of(cluster)]
+    done = subprocess.run(arguments, input=script, capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done.stdout.splitlines()
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_every_type_survives_parameters_results_and_copy(
+    connection: psycopg.Connection, table: str, binary: bool
+) -> None:
+    row = tuple(VALUES.values())
+    connection.execute(f"CREATE TABLE {table} ({', '.join(f'c{i} {name}' for i, name in enumerate(VALUES))})")
+    insert = f"INSERT INTO {table} VALUES ({', '.join(['%b' if binary else '%t'] * len(row))})"
+    cursor = connection.cursor(binary=binary)
+    cursor.executemany(insert, [row, (None,) * len(row)])
+    with cursor.copy(f"COPY {table} FROM STDIN") as copy:
+        copy.write_row(row)
+    psycopg.ClientCursor(connection).execute(f"INSERT INTO {table} VALUES ({', '.join(['%s'] * len(row))})", row)
+    assert cursor.execute(f"SELECT * FROM {table} ORDER BY c1").fetchall() == [row, row, row, (None,) * len(row)]
+
+
+@pytest.mark.parametrize("binary", [False, True])
+def test_types_that_are_not_stored_arrive_as_their_nearest(connection: psycopg.Connection, binary: bool) -> None:
+    sql = """SELECT 1::SMALLINT, sum(2::BIGINT), -0.001, TIME '01:02:03.5', INTERVAL '-3 days -90 minutes',
+        [1, NULL], {'a': 'b'}, 'inf'::DOUBLE, %s + 1, %s"""
+    gap = dt.timedelta(days=2, microseconds=5)
+    assert connection.execute(sql, [32_767, gap], binary=binary).fetchone() == (
+        1,
+        2,
+        Decimal("-0.001"),
+        dt.time(1, 2, 3, 500_000),
+        dt.timedelta(days=-3, minutes=-90),
+        [1, None],
+        {"a": "b"},
+        float("inf"),
+        32_768,
+        gap,
+    )
+
+
+def test_the_default_block_reads_at_one_cut_and_refuses_writes(
+    cluster: Cluster, connection: psycopg.Connection, table: str
+) -> None:
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} SELECT * FROM range(250)")
+    with psycopg.connect(url_of(cluster, 1)) as reader:
+        with reader.cursor("named") as cursor:
+            cursor.execute(f"SELECT n FROM {table} WHERE n >= %s ORDER BY n", [10])
+            connection.execute(f"INSERT INTO {table} VALUES (250)")
+            cursor.scroll(5)
+            assert [n for (n,) in cursor] == list(range(15, 250))
+        assert reader.execute(f"SELECT count(*) FROM {table}").fetchone() == (250,)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="autocommit"):
+            reader.execute(f"INSERT INTO {table} VALUES (-1)")
+        reader.rollback()
+        assert reader.execute(f"SELECT count(*) FROM {table}").fetchone() == (251,)
+
+
+def test_a_token_travels_as_a_parameter_or_an_option(
+    cluster: Cluster, connection: psycopg.Connection, table: str
+) -> None:
+    connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} VALUES (1); SELECT * FROM {table}")
+    (cut,) = connection.execute("SHOW tidewater.cut").fetchone()
+    connection.execute(f"INSERT INTO {table} VALUES (2)")
+    connection.execute("SELECT set_config('tidewater.at', %s, false)", [cut])
+    assert connection.execute(f"SELECT n FROM {table}").fetchall() == [(1,)]
+    with psycopg.connect(url_of(cluster, 2), options=f"-c tidewater.at={cut}") as other:
+        assert other.execute(f"SELECT n FROM {table}").fetchall() == [(1,)]
+
+
+def test_a_lookup_with_typed_parameters_is_planned_like_one_with_literals(
+    connection: psycopg.Connection, table: str
+) -> None:
+    connection.execute(f"CREATE TABLE {table} (id BIGINT, ts TIMESTAMP) WITH (key = 'id', time = 'ts')")
+    explain = f"EXPLAIN SELECT * FROM {table} WHERE id = %s AND ts >= %s"
+    typed = connection.execute(explain, [7, dt.datetime(2027, 1, 5)]).fetchall()
+    plain = connection.execute(explain % (7, "'2027-01-05'")).fetchall()
+    pruning = [line for line in plain if "prunes by" in line[0]]
+    assert len(pruning) == 2
+    assert [line for line in typed if "prunes by" in line[0]] == pruning
+
+
+def test_what_grafana_asks(connection: psycopg.Connection, table: str) -> None:
+    connection.execute(f'CREATE TABLE {table} (ts TIMESTAMP, "Load" DOUBLE)')
+    connection.execute(f"INSERT INTO {table} VALUES ('2027-01-05 10:00:59', 1), ('2027-01-05 10:00:01', 2)")
+
+    def ask(sql: str) -> list[tuple]:
+        return connection.execute(sql).fetchall()
+
+    assert ask("SELECT current_setting('server_version_num')::int/100 as version") == [(1400,)]
+    assert ask("SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == []
+    assert (table,) in ask(
+        f"""SELECT CASE WHEN {ON_PATH} THEN quote_ident(table_name)
+            ELSE quote_ident(table_schema) || '.' || quote_ident(table_name) END AS "table"
+        FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog')
+        ORDER BY CASE WHEN {ON_PATH} THEN 0 ELSE 1 END, 1"""
+    )
+    for name in (table, f"public.{table}"):
+        columns = ask(
+            f"""SELECT quote_ident(column_name) AS "column", data_type AS "type" FROM information_schema.columns
+            WHERE CASE WHEN array_length(parse_ident('{name}'), 1) = 2
+                THEN quote_ident(table_schema) = (parse_ident('{name}'))[1]
+                    AND quote_ident(table_name) = (parse_ident('{name}'))[2]
+                ELSE quote_ident(table_name) = '{name}' AND {ON_PATH} END"""
+        )
+        assert set(columns) == {("ts", "timestamp without time zone"), ('"Load"', "double precision")}
+    assert ask(
+        f"""SELECT floor(extract(epoch from ts)/60)*60 AS "time", avg("Load") FROM {table}
+        WHERE ts BETWEEN '2027-01-05T00:00:00Z' AND '2027-01-06T00:00:00.123Z' GROUP BY 1 ORDER BY 1"""
+    ) == [(1_799_143_200, 1.5)]
+
+
+def test_psql_lists_describes_and_copies(cluster: Cluster, table: str) -> None:
+    psql(cluster, f"CREATE TABLE {table} (id BIGINT NOT NULL, price DECIMAL(10, 2))")
+    assert f"public|{table}|table|tidewater" in psql(cluster, "\\dt")
+    assert f"public|{table}|table|tidewater" in psql(cluster, "\\d")
+    assert psql(cluster, f"\\d {table}") == ["id|bigint||not null|", "price|numeric(10,2)|||"]
+    assert psql(cluster, "\\l")[0].startswith("tidewater|tidewater|UTF8")
+    assert psql(cluster, "\\dn") == ["public|tidewater"]
+    script = f"COPY {table} FROM STDIN CSV;\n1,2.5\n2,\n\\.\n\\set FETCH_COUNT 1\nSELECT * FROM {table} ORDER BY 1;"
+    assert psql(cluster, script) == ["COPY 2", "1|2.50", "2|"]

@@ -1,0 +1,96 @@
+package io.tidewater.server.postgres.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CopyFormatTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column(3, "s", ColumnType.TEXT, true),
+            new Column(4, "b", ColumnType.BLOB, true),
+            new Column(5, "d", ColumnType.DOUBLE, true),
+            new Column(6, "t", ColumnType.TIMESTAMPTZ, true));
+    private static final Map<String, String> CSV = Map.of("format", "csv");
+    private static final List<String> PIECES =
+            List.of("\\", ".", "N", "\"", "'", ",", "-", "\t", "\r", "\n", "é", "🌊", " ", "x41");
+
+    @Test
+    void whatIsCopiedOutIsCopiedInUnchangedHoweverItIsCut() {
+        List<Map<String, String>> options = List.of(
+                Map.of(),
+                CSV,
+                Map.of("delimiter", "-"),
+                Map.of("format", "csv", "quote", "'", "null", "N", "delimiter", " "));
+        for (int seed = 0; seed < 400; seed++) {
+            Random random = new Random(seed);
+            ColumnBatch batch = randomRows(random);
+            CopyFormat format = CopyFormat.of(options.get(seed % options.size()));
+            ByteBuf text = Unpooled.buffer();
+            ColumnVector[] vectors =
+                    IntStream.range(0, COLUMNS.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
+            IntStream.range(0, batch.rowCount()).forEach(row -> new CopyEncoder(format).write(vectors, row, text));
+            CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of(), format);
+            while (text.isReadable()) {
+                decoder.add(text.readSlice(Math.min(text.readableBytes(), random.nextInt(9)))
+                        .nioBuffer());
+            }
+            assertThat(decoder.finish().orElseThrow().bytes().mismatch(batch.bytes()))
+                    .as("seed " + seed)
+                    .isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void otherSpellingsAreReadAsPostgresReadsThem() {
+        assertThat(texts(Map.of(), "\\101\\x42\\q\\\nz\r\n\\N\r\n\r\n\\\\N\n\\.\n"))
+                .containsExactly("ABq\nz", null, "", "\\N");
+        assertThat(texts(CSV, "a\"b,\"c\n\n\"\"\n\"\\.\"\nlast")).containsExactly("ab,c", null, "", "\\.", "last");
+    }
+
+    @Test
+    void nothingIsDroppedOrGuessedInSilence() {
+        assertThatThrownBy(() -> texts(CSV, "a\n\"b")).hasMessageContaining("Row 2, a quote is never closed");
+        assertThatThrownBy(() -> texts(CSV, "a,b\n")).hasMessageContaining("more fields");
+        assertThatThrownBy(() -> texts(CSV, "a\n\\.\nb\n")).hasMessageContaining("more follows");
+        assertThatThrownBy(() -> texts(Map.of(), "\\377\n")).hasMessageContaining("UTF-8");
+        assertThatThrownBy(() -> texts(Map.of("header", "match"), "other\n")).hasMessageContaining("header");
+        assertThatThrownBy(() -> texts(Map.of("on_error", "ignore"), "")).hasMessageContaining("on_error");
+    }
+
+    private static List<Object> texts(Map<String, String> options, String data) {
+        CopyDecoder decoder = new CopyDecoder(new Schema(1, COLUMNS, 6), List.of("s"), CopyFormat.of(options));
+        decoder.add(ByteBuffer.wrap(data.getBytes(UTF_8)));
+        ColumnVector column = decoder.finish().orElseThrow().column(0);
+        return IntStream.range(0, column.rowCount()).mapToObj(column::valueAt).toList();
+    }
+
+    private static ColumnBatch randomRows(Random random) {
+        BatchBuilder rows = new BatchBuilder(COLUMNS);
+        for (int row = 0; row < 50; row++) {
+            String text = random.ints(random.nextInt(4), 0, PIECES.size())
+                    .mapToObj(PIECES::get)
+                    .collect(Collectors.joining());
+            rows.column(0).add(random.nextInt(5) == 0 ? null : text);
+            rows.column(1).add(random.nextInt(5) == 0 ? null : text.getBytes(UTF_8));
+            rows.column(2).addDouble(random.nextGaussian() * Math.pow(10, random.nextInt(-20, 20)));
+            rows.column(3).addLong(random.nextLong(-60_000_000_000_000_000L, 250_000_000_000_000_000L));
+        }
+        return rows.build();
+    }
+}
