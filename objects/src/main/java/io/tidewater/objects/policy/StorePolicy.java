@@ -23,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,47 @@ public final class StorePolicy implements AutoCloseable {
         ONCE
     }
 
-    /** What is asked, in words for an error message, and roughly how many bytes it moves. */
-    public record Request<T>(Mode mode, String description, long sizeBytes, Supplier<T> attempt) {}
+    /**
+     * What is asked, in words for an error message, and roughly how many bytes it moves.
+     *
+     * @param sentBytes an attempt does not time out while this rises. Uploads that share a narrow link would otherwise
+     *     all be cut off part-way, and none would ever arrive
+     */
+    public record Request<T>(
+            Mode mode, String description, long sizeBytes, Supplier<T> attempt, LongSupplier sentBytes) {
+        public Request(Mode mode, String description, long sizeBytes, Supplier<T> attempt) {
+            this(mode, description, sizeBytes, attempt, () -> 0);
+        }
+    }
+
+    /** When one attempt is given up: a timeout after it last sent anything, or at its caller's deadline. */
+    private static final class Patience {
+        private final LongSupplier sentBytes;
+        private final Deadline callers;
+        private final long timeoutMillis;
+        private final long startNanos = System.nanoTime();
+        private long seenBytes;
+        private Deadline deadline;
+
+        Patience(LongSupplier sentBytes, Deadline callers, long timeoutMillis) {
+            this.sentBytes = sentBytes;
+            this.callers = callers;
+            this.timeoutMillis = timeoutMillis;
+            seenBytes = sentBytes.getAsLong();
+            deadline = callers.atMostMillis(timeoutMillis);
+        }
+
+        Deadline deadline() {
+            long bytes = sentBytes.getAsLong();
+            if (bytes != seenBytes) {
+                seenBytes = bytes;
+                // Socket buffers hide the last megabytes, which take the longer the slower the rest has gone.
+                long spentMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                deadline = callers.atMostMillis(timeoutMillis + spentMillis);
+            }
+            return deadline;
+        }
+    }
 
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Hedging smallReads = new Hedging();
@@ -158,7 +198,7 @@ public final class StorePolicy implements AutoCloseable {
     private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        Deadline deadline = callers.atMostMillis(timeoutMillis);
+        Patience patience = new Patience(request.sentBytes(), callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = request.sizeBytes() <= SMALL_READ_BYTES ? smallReads : largeReads;
         CompletionService<T> finished = new ExecutorCompletionService<>(executor);
@@ -168,6 +208,7 @@ public final class StorePolicy implements AutoCloseable {
             sent.add(send(request, finished));
             Future<T> first = null;
             if (read && hedging.delayMillis() < STALL_MILLIS) {
+                Deadline deadline = patience.deadline();
                 first = poll(finished, deadline.atMostMillis(hedging.delayMillis()));
                 hedged = first == null && !deadline.hasPassed() && hedging.trySpend() && gate.tryEnter(priority);
                 if (hedged) {
@@ -175,7 +216,7 @@ public final class StorePolicy implements AutoCloseable {
                     sent.add(send(request, finished));
                 }
             }
-            T answer = firstAnswer(first, finished, sent.size(), deadline, read);
+            T answer = firstAnswer(first, finished, sent.size(), patience, read);
             if (read) {
                 hedging.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
             }
@@ -205,16 +246,16 @@ public final class StorePolicy implements AutoCloseable {
             @Nullable Future<T> alreadyFinished,
             CompletionService<T> finished,
             int copies,
-            Deadline deadline,
+            Patience patience,
             boolean endsInOutage)
             throws InterruptedException {
         Future<T> next = alreadyFinished;
         for (int left = copies; ; left--, next = null) {
             while (next == null) {
-                next = poll(finished, deadline.atMostMillis(STALL_MILLIS));
+                next = poll(finished, patience.deadline().atMostMillis(STALL_MILLIS));
                 if (next == null) {
                     health.stalled();
-                    if (deadline.hasPassed() || (endsInOutage && health.isDown())) {
+                    if (patience.deadline().hasPassed() || (endsInOutage && health.isDown())) {
                         throw new AttemptFailure(Kind.TIMED_OUT, "it did not answer in time", null);
                     }
                 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -44,7 +45,7 @@ record FileUpload(
 
     void run() {
         if (sizeBytes <= MAX_SINGLE_PUT_BYTES) {
-            write(sizeBytes, () -> withSlice(0, sizeBytes, body -> calls.put(key, body)));
+            writeSlice(0, sizeBytes, body -> calls.put(key, body));
             return;
         }
         boolean stored = false;
@@ -68,9 +69,7 @@ record FileUpload(
                 .gather(Gatherers.mapConcurrent(PARTS_AT_ONCE, index -> {
                     long offset = index * partBytes;
                     long length = Math.min(partBytes, sizeBytes - offset);
-                    return write(
-                            length,
-                            () -> withSlice(offset, length, body -> calls.uploadPart(key, uploadId, index + 1, body)));
+                    return writeSlice(offset, length, body -> calls.uploadPart(key, uploadId, index + 1, body));
                 }))
                 .flatMap(Optional::stream)
                 .toList();
@@ -99,11 +98,18 @@ record FileUpload(
         return policy.perform(new Request<>(Mode.WRITE, "write " + key, bytes, attempt), priority, deadline);
     }
 
+    private <T> T writeSlice(long offset, long length, Function<RequestBody, T> send) {
+        AtomicLong sentBytes = new AtomicLong();
+        Supplier<T> attempt = () -> withSlice(offset, length, sentBytes, send);
+        return policy.perform(
+                new Request<>(Mode.WRITE, "write " + key, length, attempt, sentBytes::get), priority, deadline);
+    }
+
     /** The SDK may open a body more than once. Each attempt owns one channel, which its cancellation closes. */
-    private <T> T withSlice(long offset, long length, Function<RequestBody, T> send) {
+    private <T> T withSlice(long offset, long length, AtomicLong sentBytes, Function<RequestBody, T> send) {
         try (FileChannel channel = FileChannel.open(file)) {
             return send.apply(RequestBody.fromContentProvider(
-                    () -> new BufferedInputStream(new Slice(channel, offset, offset + length), READ_BYTES),
+                    () -> new BufferedInputStream(new Slice(channel, offset, offset + length, sentBytes), READ_BYTES),
                     length,
                     "application/octet-stream"));
         } catch (IOException e) {
@@ -114,12 +120,14 @@ record FileUpload(
     private static final class Slice extends InputStream {
         private final FileChannel channel;
         private final long end;
+        private final AtomicLong sentBytes;
         private long position;
 
-        Slice(FileChannel channel, long start, long end) {
+        Slice(FileChannel channel, long start, long end, AtomicLong sentBytes) {
             this.channel = channel;
             this.position = start;
             this.end = end;
+            this.sentBytes = sentBytes;
         }
 
         @Override
@@ -138,6 +146,7 @@ record FileUpload(
                 throw new EOFException("The file shrank while it was being uploaded");
             }
             position += read;
+            sentBytes.addAndGet(read);
             return read;
         }
     }

@@ -16,6 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -128,6 +130,27 @@ class StorePolicyTest {
             assertThatThrownBy(() -> policy.perform(once, URGENT, NEVER)).hasMessageContaining("dropped");
             assertThat(attempts).hasValue(1);
         }
+    }
+
+    @Test
+    void uploadOutlivesItsTimeoutWhileItSendsButNotOnceItStops() {
+        AtomicInteger attempts = new AtomicInteger();
+        AtomicInteger sent = new AtomicInteger();
+        Supplier<String> upload = () -> {
+            if (attempts.incrementAndGet() > 1) {
+                return "stored";
+            }
+            while (sent.get() < 100 && !Thread.currentThread().isInterrupted()) {
+                sent.incrementAndGet();
+                LockSupport.parkNanos(SECOND / 50);
+            }
+            return hang(new CountDownLatch(0));
+        };
+        try (StorePolicy policy = new StorePolicy(8, 1_000, () -> {}, new Metrics(), "")) {
+            assertThat(policy.perform(new Request<>(Mode.WRITE, "write", 0, upload, sent::get), URGENT, NEVER))
+                    .isEqualTo("stored");
+        }
+        assertThat(sent).hasValue(100);
     }
 
     private static String hang(CountDownLatch cancelled) {
