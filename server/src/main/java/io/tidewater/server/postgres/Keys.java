@@ -24,11 +24,4 @@ public interface Keys {
 
     /** It is asked for every statement, so that a revoked key stops working at once, and must not block. */
     List<Verifier> verifiers();
-
-    /** One key with every right, or no need for any if it is empty. */
-    static Keys ofAdmin(String key) {
-        record One(boolean required, byte[] salt, List<Verifier> verifiers) implements Keys {}
-        byte[] salt = Scram.randomBytes();
-        return new One(!key.isEmpty(), salt, key.isEmpty() ? List.of() : List.of(Verifier.of(key, salt, Access.ALL)));
-    }
 }
