@@ -48,6 +48,7 @@ CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
     "no-failover-while-down": ("Failover", "if (successors.isEmpty())", "if (true)"),
     "acts-before-it-is-registered": ("Link", "member != null && member.runId() == runId &&", "member != null &&"),
+    "displaced-run-stays-out": ("Link", "displaced || !isRegistered()", "!isRegistered()"),
     "activates-any-epoch": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
     "started-epochs-go-unreported": ("Link", "group(started)", "List.of()"),
 }

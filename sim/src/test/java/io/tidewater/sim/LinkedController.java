@@ -244,7 +244,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         if (run.isOver()) {
             return;
         }
-        boolean informed = run.link.isRegistered() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
+        boolean informed = !run.link.mustRegister() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
         if (!informed && !run.node.isPaused()) {
             ControlProtocol.Registration registration = new ControlProtocol.Registration(run.member, 0);
             carry(run.node, () -> controller.handle(leader -> leader.register(registration)));

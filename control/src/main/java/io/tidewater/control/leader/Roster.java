@@ -315,7 +315,7 @@ final class Roster implements Health {
                 gettingWhole.add(nodeId);
             }
             contact.sent(nowMillis);
-            effects.sync(member, new ControlProtocol.Sync(behind ? feed.since(version) : List.of()));
+            effects.sync(member, new ControlProtocol.Sync(member.runId(), behind ? feed.since(version) : List.of()));
         }
     }
 }

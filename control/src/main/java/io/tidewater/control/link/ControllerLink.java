@@ -106,7 +106,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
-        return leader() != null && read(Link::isRegistered) ? null : waitingFor;
+        return leader() != null && !read(Link::mustRegister) ? null : waitingFor;
     }
 
     public Map<String, String> credentials() {
@@ -240,6 +240,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         syncedAtMillis = nowMillis();
         leader = from;
         voters.noteLeader(from);
+        synchronized (link) {
+            link.noteAddressee(sync.runId());
+        }
         if (sync.changes().isEmpty()) {
             return CompletableFuture.completedFuture(report());
         }

@@ -28,6 +28,7 @@ public final class Link {
     private final Map<String, Long> suspectedAtMillis = new TreeMap<>();
 
     private ControlState state = ControlState.EMPTY;
+    private boolean displaced;
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
@@ -70,6 +71,16 @@ public final class Link {
     public boolean isRegistered() {
         Member member = state.members().get(nodeId);
         return member != null && member.runId() == runId && member.state() != Member.State.GONE;
+    }
+
+    /** Hears which run a sync is meant for. */
+    public void noteAddressee(long addressedRunId) {
+        displaced = addressedRunId != runId;
+    }
+
+    /** An earlier run's registration can arrive late and take this one's place. No news comes then, so the state does not show it. */
+    public boolean mustRegister() {
+        return displaced || !isRegistered();
     }
 
     public void activate(Map<PartitionId, Integer> epochs) {

@@ -30,7 +30,7 @@ public final class ControlProtocol {
     public record Request(long id, Command command) {}
 
     /** Encoded changes, oldest first. The leader sends none until it knows the node's version. */
-    public record Sync(List<byte[]> changes) {}
+    public record Sync(long runId, List<byte[]> changes) {}
 
     private ControlProtocol() {}
 }

@@ -95,6 +95,7 @@ public final class SimulatedController {
 
     /** Gives a node's link the news in a sync. */
     public void apply(ControlProtocol.Sync sync, Link link) {
+        link.noteAddressee(sync.runId());
         link.setState(Link.advance(
                 link.state(), sync.changes().stream().map(this::decode).toList()));
     }

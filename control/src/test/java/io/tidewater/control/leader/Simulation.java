@@ -118,9 +118,8 @@ final class Simulation {
         nodes.put(id, node);
         every(random.nextLong(200, 600), () -> {
             if (node.condition == Condition.RUNNING) {
-                if (!node.link.isRegistered()) {
-                    messages += 2;
-                    toLeader(leader -> leader.register(new ControlProtocol.Registration(node.member, 0)));
+                if (node.link.mustRegister()) {
+                    register(node.member);
                 } else {
                     node.work();
                     node.cutFrom.forEach(peer -> {
@@ -132,6 +131,11 @@ final class Simulation {
             }
             return node.condition != Condition.KILLED;
         });
+    }
+
+    void register(Member member) {
+        messages += 2;
+        toLeader(leader -> leader.register(new ControlProtocol.Registration(member, 0)));
     }
 
     void kill(String id) {
@@ -248,8 +252,8 @@ final class Simulation {
                             () -> sender.handle(leader -> leader.failed(member, refused)));
                     return;
                 }
+                controller.apply(sync, node.link);
                 if (!sync.changes().isEmpty()) {
-                    controller.apply(sync, node.link);
                     after(10, () -> {
                         if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
                             node.work();

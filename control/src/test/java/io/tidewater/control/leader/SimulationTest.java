@@ -1,6 +1,7 @@
 package io.tidewater.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.control.Tables;
 import io.tidewater.control.plan.Load;
@@ -196,6 +197,42 @@ class SimulationTest {
         cluster.settle();
 
         assertThat(Tables.leaderCounts(cluster.state().cluster())).containsOnlyKeys("n2");
+    }
+
+    @Test
+    void aLateRegistrationOfADeadRunDoesNotKeepTheLiveOneOut() {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, 30);
+        Member dead = cluster.nodes.get("n1").member;
+        cluster.kill("n1");
+        cluster.start("n1", "");
+        cluster.settle();
+
+        cluster.register(dead);
+        cluster.runUntil(
+                "it is displaced",
+                100,
+                () -> cluster.state().members().get("n1").runId() == dead.runId());
+        cluster.settle();
+
+        assertThat(cluster.state().members().get("n1").state()).isEqualTo(Member.State.UP);
+        assertThat(cluster.isServing()).isTrue();
+    }
+
+    @Test
+    void idlePartitionsCostNoMessageAndNoChange() {
+        assertThat(idleBytes(20_000)).isCloseTo(idleBytes(2_000), withinPercentage(5));
+    }
+
+    private static long idleBytes(int partitions) {
+        Simulation cluster = new Simulation(1, 3, 0);
+        createTables(cluster, partitions);
+        cluster.settle();
+        long changes = cluster.changes();
+        long bytes = cluster.bytes;
+        cluster.run(10_000);
+        assertThat(cluster.changes()).isEqualTo(changes);
+        return cluster.bytes - bytes;
     }
 
     @Test
