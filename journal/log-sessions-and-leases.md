@@ -17,7 +17,7 @@ Only the last was built.
   revocation costs no code. The price is that the old leader probes all its partitions on that peer again, one round trip and 40 bytes each,
   and in-flight writes to that follower wait for it. Leases already granted stay good meanwhile.
 
-Idle traffic is the same for 3 and for 150 partitions (`BudgetTest`). In `LogBenchmark`, three idle nodes used 0.10 cores in all with 2,000
+Idle traffic is the same for 3, 2,000 and 20,000 partitions (`IdleCostTest`). In `LogBenchmark`, three idle nodes used 0.10 cores in all with 2,000
 partitions, and 0.10 with 20,000.
 
 ## The lease is the failover time

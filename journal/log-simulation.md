@@ -37,4 +37,4 @@ bugs that nobody has thought of too: a clean run says little about a window of a
 
 ## Not covered
 
-The controller and committer are models. The driver's threads, the real file system, two live processes with one node ID, and the loss of two disks at once are outside it.
+The controller and committer are models here; `cluster-simulation.md` has the real ones. The driver's threads, the real file system, two live processes with one node ID, and the loss of two disks at once are outside it.

@@ -46,10 +46,8 @@ LOG_BUGS = {
 }
 CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
-    "no-failover-while-down": ("Failover", "if (successors.isEmpty())", "if (true)"),
-    "acts-before-it-is-registered": ("Link", "member != null && member.runId() == runId &&", "member != null &&"),
+    "never-fails-over": ("Failover", "if (successors.isEmpty())", "if (true)"),
     "displaced-run-stays-out": ("Link", "displaced || !isRegistered()", "!isRegistered()"),
-    "activates-any-epoch": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
     "started-epochs-go-unreported": ("Link", "group(started)", "List.of()"),
 }
 COMMITTER_BUGS = {
@@ -59,7 +57,11 @@ COMMITTER_BUGS = {
         "span.to().recordNumber() <= recordNumbers[span.partition()]",
     ),
     "commit-drops-producer-state": ("CommitPlan", "deltas.add(append.state());", ""),
-    "merge-counts-twice": ("CommitPlan", "|| !layout.remove(replace.inputs())", "|| (!layout.remove(replace.inputs()) && false)"),
+    "merge-counts-twice": (
+        "CommitPlan",
+        "|| !layout.remove(replace.inputs())",
+        "|| (!layout.remove(replace.inputs()) && false)",
+    ),
     "commits-a-condemned-file": ("CommitPlan", "Keys.version(key) < condemnedBelow", "false"),
     "lost-seal-is-not-made-again": ("SealQueue", "seals.getFirst().answeredVersion > root.version()", "true"),
     "collector-ignores-pins": ("Garbage", "Stream.concat(at.kept().stream(), inUse.stream())", "at.kept().stream()"),

@@ -50,7 +50,7 @@ class SendWindowSimulationTest {
                 gaveUp += run.failed.isEmpty() ? 0 : 1;
             }
         }
-        assertThat(gaveUp).isGreaterThan(SEEDS / 4);
+        assertThat(gaveUp).as("a quarter of the runs give up").isGreaterThan(2 * SEEDS / 4);
     }
 
     private static List<Long> upTo(int count) {

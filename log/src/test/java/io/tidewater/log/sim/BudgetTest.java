@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Admission, disk use and idle cost, in simulated time. */
+/** Admission and disk use, in simulated time. */
 class BudgetTest {
     @Test
     void aFloodCannotStarveAQuietProducerOnAnotherLeader() {
@@ -174,18 +174,5 @@ class BudgetTest {
 
         assertThat(scene.world.nodes).allMatch(node -> node.log().load().backlogBytes() == 0);
         assertThat(scene.world.nodes).allMatch(node -> node.log().load().diskBytes() < 128 << 10);
-    }
-
-    @Test
-    void idlePartitionsSendNothing() {
-        assertThat(idleBytes(150)).isCloseTo(idleBytes(3), withinPercentage(5));
-    }
-
-    private static long idleBytes(int partitions) {
-        Scene scene = new Scene(partitions);
-        scene.scheduler.runFor(2_000);
-        long before = scene.world.network.sentBytes();
-        scene.scheduler.runFor(5_000);
-        return scene.world.network.sentBytes() - before;
     }
 }

@@ -15,9 +15,11 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +137,7 @@ public final class Promises {
     /** The rows must be exactly the history's in the ranges that they claim to cover. They may extend it. */
     public void checkRows(HotRows rows) {
         PositionRanges covered = rows.covered();
+        Deque<HotBatch> left = new ArrayDeque<>(rows.batches());
         for (int range = 0; range < covered.size(); range++) {
             int partition = covered.partition(range);
             History history = histories.get(partition);
@@ -143,10 +146,10 @@ public final class Promises {
             Invariant.TOKENS_NAME_THEIR_ROWS.require(
                     after <= history.through, () -> "Rows before " + Position.describe(after) + " were never shown");
             List<Write> shown = new ArrayList<>();
-            for (HotBatch batch : rows.batches()) {
-                if (batch.partition() == partition) {
-                    shown.add(observe(history, batch));
-                }
+            while (!left.isEmpty()
+                    && left.getFirst().partition() == partition
+                    && left.getFirst().firstPosition() <= through) {
+                shown.add(observe(history, left.removeFirst()));
             }
             history.through = Math.max(history.through, through);
             List<Write> expected = List.copyOf(
@@ -154,6 +157,7 @@ public final class Promises {
             Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
                     shown.equals(expected), () -> "%s holds %s, but was %s".formatted(covered, shown, expected));
         }
+        Invariant.TOKENS_NAME_THEIR_ROWS.require(left.isEmpty(), () -> "Rows beyond " + covered + " were shown");
     }
 
     /** The catalog's producers and epoch ends must be those that the history leaves behind. */

@@ -21,6 +21,7 @@ public final class SimDisk implements Disk {
     public boolean full;
     public boolean failNextSync;
     public int maxSyncMillis = 2;
+    long syncs;
 
     private final Scheduler scheduler;
     private List<SimFile> files = new ArrayList<>();
@@ -96,6 +97,7 @@ public final class SimDisk implements Disk {
 
     @Override
     public void sync(Runnable work, Runnable done) {
+        syncs++;
         Consumer<Runnable> owner = process;
         scheduler.after(
                 scheduler.between(0, maxSyncMillis),

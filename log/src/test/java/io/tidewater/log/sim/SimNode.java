@@ -151,7 +151,9 @@ public final class SimNode {
             }
             try {
                 event.run();
-                world.promises.checkAfterStep(SimNode.this);
+                if (world.checksEveryStep) {
+                    world.promises.checkAfterStep(SimNode.this);
+                }
             } catch (SimDisk.Failure failure) {
                 log.stop();
                 kill();

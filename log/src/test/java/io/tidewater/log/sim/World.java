@@ -19,6 +19,9 @@ public final class World {
     public final ControlPlane control;
     public final Lake lake;
 
+    /** The checks read every partition, which is too slow for thousands. */
+    boolean checksEveryStep = true;
+
     /** The nodes are not started yet. The two factories get a world that lacks only their own parts. */
     public World(
             Scheduler scheduler,

@@ -141,8 +141,7 @@ final class Expressions {
     /** It may differ in its last digits. Some of these cannot be split, and two are macros that hide an aggregate. */
     String inexactAggregate() {
         Value value = value();
-        // Positions lie close together far from zero, where DuckDB's own variance keeps only seven digits.
-        if (!isNumber(value) || value.sql().contains("_position")) {
+        if (!isNumber(value)) {
             return "avg(length(CAST(%s AS TEXT)))".formatted(value.sql());
         }
         List<String> forms = List.of(
@@ -157,7 +156,11 @@ final class Expressions {
                 "geomean(abs(%s) + 1)",
                 "wavg(%s, 2)",
                 "sum(%s) / count(*)");
-        return pick(forms).formatted(value.sql());
+        String form = pick(forms);
+        // Positions lie close together far from zero, where DuckDB's own variance keeps only seven digits.
+        boolean illConditioned =
+                value.sql().contains("_position") && (form.startsWith("var") || form.startsWith("stddev"));
+        return form.formatted(illConditioned ? "(%s) %% 1000".formatted(value.sql()) : value.sql());
     }
 
     String maybe(int oneIn, Supplier<String> text) {

@@ -1,0 +1,110 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.InProcessCluster.NODES;
+import static io.tidewater.server.InProcessCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A batch is known by its producer and sequence, never by its content, wherever its rows have gone since. */
+class RetriesTest {
+    private static final String BATCH = "{\"id\":1,\"note\":\"same\"}";
+    private static final int BATCHES = 5;
+
+    private final List<JsonNode> acks = new ArrayList<>();
+
+    @AutoClose
+    private InProcessCluster cluster;
+
+    @Test
+    void equalBatchesAllCountAndRetriesNeverDoThroughTieringTrimmingRestartAndRestore(@TempDir Path directory)
+            throws IOException {
+        cluster = new InProcessCluster(directory, Map.of("hot.max_bytes", "8MiB", "hot.window_bytes", "0"));
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        cluster.sql(0, "CREATE MATERIALIZED VIEW counts AS SELECT id, count(*) AS n FROM t GROUP BY id");
+        cluster.sql(0, "CREATE SEARCH INDEX notes ON t (note)");
+        for (int sequence = 0; sequence < BATCHES; sequence++) {
+            acks.add(write("level=replicated&producer=p&sequence=" + sequence, BATCH));
+        }
+        // The log now ends with a record that has no rows.
+        Map<String, ?> fence = Map.of("producer", "other", "sequence", 0, "generation", 0);
+        answer(() -> cluster.post(0, "/v1/tables/t/status", fence));
+        assertRetriesAreDuplicates();
+
+        await("durable");
+        assertRetriesAreDuplicates();
+
+        String filler = "{\"id\":2,\"note\":\"%s\"}".formatted("x".repeat(500_000));
+        for (int sequence = 0; sequence < 12; sequence++) {
+            write("level=durable&producer=filler&sequence=" + sequence, filler);
+        }
+        assertRetriesAreDuplicates();
+
+        IntStream.range(0, NODES).forEach(cluster::stop);
+        startAll();
+        assertRetriesAreDuplicates();
+
+        IntStream.range(0, NODES).forEach(cluster::stop);
+        for (int node = 1; node <= NODES; node++) {
+            Files.move(directory.resolve("n" + node), directory.resolve("lost" + node));
+        }
+        startAll();
+        assertRetriesAreDuplicates();
+
+        acks.add(write("level=replicated&producer=p&sequence=" + BATCHES, BATCH));
+        assertRetriesAreDuplicates();
+    }
+
+    private void assertRetriesAreDuplicates() {
+        for (int sequence = 0; sequence < acks.size(); sequence++) {
+            JsonNode retry = write("level=replicated&producer=p&sequence=" + sequence, BATCH);
+            assertThat(retry.get("duplicate").asBoolean()).isTrue();
+            assertThat(retry.get("position")).isEqualTo(acks.get(sequence).get("position"));
+        }
+        await("view:counts");
+        await("index:notes");
+        for (String sql : List.of(
+                "SELECT count(*) FROM t WHERE id = 1",
+                "SELECT n FROM counts WHERE id = 1",
+                "SELECT count(*) FROM t WHERE matches(note, 'same')")) {
+            JsonNode result = answer(() -> cluster.post(1, "/v1/sql", Map.of("sql", sql)));
+            assertThat(result.get("rows")).as(sql).hasToString("[[" + acks.size() + "]]");
+        }
+    }
+
+    private void startAll() {
+        IntStream.range(0, NODES).forEach(cluster::start);
+        IntStream.range(0, NODES).forEach(cluster::awaitServing);
+    }
+
+    private JsonNode write(String query, String rows) {
+        return answer(() -> cluster.write(0, "t", query, rows));
+    }
+
+    private void await(String stage) {
+        List<String> tokens = List.of(acks.getLast().get("token").asText());
+        answer(() -> cluster.post(2, "/v1/wait", Map.of("tokens", tokens, "stage", stage)));
+    }
+
+    /** Repeats a request for as long as the answer says to. */
+    private static JsonNode answer(Supplier<InProcessCluster.Answer> request) {
+        AtomicReference<InProcessCluster.Answer> last = new AtomicReference<>();
+        eventually(() -> {
+            last.set(request.get());
+            return !List.of(429, 503, 504).contains(last.get().status());
+        });
+        return last.get().ok();
+    }
+}
