@@ -119,13 +119,15 @@ public final class HttpRoutes {
         }
         List<String> path = exchange.path();
         String method = exchange.method().equals("HEAD") ? "GET" : exchange.method();
+        // Read before the routes: the last of them may be added while they are searched.
+        boolean starting = !complete;
         List<Route> onPath =
                 routes.stream().filter(route -> route.matches(path)).toList();
         Route found = onPath.stream()
                 .filter(route -> route.method().equals(method))
                 .findFirst()
                 .orElseThrow(() -> {
-                    if (!complete) {
+                    if (starting) {
                         return Problem.of(ErrorCode.UNAVAILABLE, "This node is starting")
                                 .withOutcome(Outcome.NOT_WRITTEN)
                                 .toException();
