@@ -1,0 +1,85 @@
+# Checking the guarantees from outside
+
+## The problem
+
+The simulation shows that the protocol is right against models of its surroundings. It cannot show that real processes, with
+their HTTP routes, SQL engine, caches, native library and start-up order, keep the promises. That needs a checker that shares
+no code with them. Its rules were written from the promises and the HTTP interface, without reading the log, controller,
+lake, query or server.
+
+## Choices
+
+**What reads are compared with.** These were reasoned about, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A general linearizability search | Positions already give the order, so there is nothing to search for |
+| Every query returns its rows | An hour's history would be hundreds of gigabytes |
+| One listing at the end | After a restore, rows that were rightly read are rightly gone, so most reads could not be judged |
+| A listing that follows the table as it grows, and three numbers a partition for each query | Chosen |
+
+A batch's rows follow from its ID, so the history holds none. A query returns a count, the last position and a sum weighted by
+position. The listing, called the ledger, is not trusted: it is held against what was sent and acknowledged. A loss of all disks
+starts a new era with a new ledger, and no call spans one. About 0.6% of calls fall too near an era's end to be compared.
+
+Judging is separate from running, and reads the file twice, an era apart. 48 minutes of history (1.2M calls, 109 MB gzipped)
+were judged in a 512 MB heap. Since it accepts an unfinished file, a long run can be judged while it goes on.
+
+**A batch that is given up is never sent again.** Its sequence goes to a batch with other rows. Otherwise a late attempt that got
+past a fence would look just like the proper resend, and `not_written` could not be checked at all.
+
+**Network cuts.** TCP proxies on loopback cannot tell which node is calling, and they acknowledge packets that a cut would lose.
+A namespace for each node needs addresses beyond loopback, and so keys and TLS. Instead the whole run moves into one namespace,
+each node gets a group ID, and nftables marks connections by it. Matching on cgroups was tried first, and failed on its path.
+Clients are never cut, since a leader that is alone and still answers is the case that matters.
+
+## Does it find anything?
+
+Six of the simulation's planted bugs were compiled into the log and given 75 s of kills, pauses and cuts each, with one seed.
+
+| Planted bug | Caught by |
+|---|---|
+| A status call does not fence | `StatusFinal` 119 times, `ErrorsProper` |
+| A lost token passes | `TokensHonoured` 5 times, `ErrorsProper` |
+| A watermark without a lease | `WatermarksRise` 1,221 times, `ReadsFresh` |
+| A commit without a quorum | `LevelsKept` 6 times, and three more rules |
+| A duplicate is acknowledged early | `LevelsKept` twice, and two more rules |
+| A new leader does not wait for old leases | **Not caught.** The likely reason is that a real failover takes longer than a lease |
+
+## What it found
+
+No run lost, doubled or misread a row, moved a watermark back, or reversed a final answer. All that it found lay outside the
+simulated core.
+
+| Finding | State |
+|---|---|
+| One flipped bit in `node.id` made a node take its folder for another's. Restarted voters then waited for it | Fixed: a checksum |
+| The unpacked DuckDB library was trusted by its size, so damage crashed the node at every start | Fixed: a checksum |
+| A query that reached a node during its planned stop got `INTERNAL` | Fixed |
+| A node that was cut off denied a table whose `CREATE` had returned, and let `DROP TABLE IF EXISTS` succeed without effect | Fixed. It showed in the planted-bug runs, where it had nothing to do with the plant |
+| A request in the instant that a node finished starting got `NOT_FOUND`, once in a million calls | Fixed |
+| Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | **Open.** Seen once, with no thread dump; stalls now take one. 24 more restarts of all nodes did not bring it back, and sampled restarts showed no full collection |
+| With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | **Open.** The machine's load average was up to 250 on 32 cores, so starvation is not ruled out |
+
+The checker was wrong three times. It waited for one node's health without noticing that another had exited. It asked three
+nodes for a drain, which needs four, and called the refusal a stall. When interrupted, it killed the nodes and then restarted them.
+
+## Runs
+
+All ran on one 32-core machine that was shared and overloaded throughout, so their timings mean nothing. "Tight" is a 4 MiB
+hot tier, sealing every second, merges of three files and a one-second grace for collection.
+
+| Seed | Faults | Nodes, settings | Seconds | Calls | Violations |
+|---|---|---|---|---|---|
+| 2 | all | 3 | 221 | 99,016 | 0 |
+| 3 | all | 3, tight | 238 | 89,476 | `node.id`, and the 202 writes that its stall left unsettled |
+| 3 | all, after that fix | 3, tight | 424 | 255,989 | 1: the library |
+| 4 | 17 kills, 10,000 producers | 3 | 332 | 638,635 | 0 |
+| 14 | 9 kills, 10,000 producers | 3 | 375 | 523,875 | 0 |
+| 5 | all | 5, tight | 443 | 261,782 | 0 |
+| 6 | restart, drain | 4 | 264 | 156,759 | 1: `INTERNAL`. After the fix, 0 |
+| 7 | all | 3 | 264 | 87,368 | 1: the checker's drain |
+| 8 | disks, store, pause, one-way cuts | 3, tight, small cache | 565 | 262,976 | 1: the slow queries |
+| 9 | 24 kills of all nodes | 3 | 471 | 336,263 | 0 |
+| 21 | kills, pauses, cuts, after the fix for names | 3 | 196 | 41,364 | 0 |
+| 100 | all, stopped early | 3 | 1,065 | 463,009 | 3: the library. 2 more were the checker's own stop |
