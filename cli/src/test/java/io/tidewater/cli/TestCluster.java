@@ -38,7 +38,11 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns when every node serves. */
     public static TestCluster start(Path directory, int nodes, Map<String, String> settings) {
-        TestCluster cluster = new TestCluster(LocalCluster.create(directory, Plan.onFreePorts(nodes, settings)));
+        return start(LocalCluster.create(directory, Plan.onFreePorts(nodes, settings)));
+    }
+
+    public static TestCluster start(LocalCluster processes) {
+        TestCluster cluster = new TestCluster(processes);
         try {
             cluster.up();
             return cluster;
