@@ -22,13 +22,24 @@ was a tenth of the time; half went to fetching each group's rows and handing val
 over a group's rows still stalled on cache misses behind a branch that depends on the group's size. Reading rows in order and
 scattering into the groups is both simpler and faster.
 
-**Why a second implementation is acceptable.** `RadixRollup` is chosen by looking at the SQL that DuckDB would run, takes only shapes
+**Why a second implementation is acceptable.** `SortedRollup` is chosen by looking at the SQL that DuckDB would run, takes only shapes
 on a short list, and declines at run time if the keys do not pack into 63 bits or a sum could overflow. `ViewKindTest` compares
 both paths with the plain definition. It also saves a statement in every read, for the rows that no piece covers yet.
 
-Scans have a Java rollup of their own, `parquet.Rollup`, which may give a group several times and in no order. A piece needs
-each group once and in order, and must merge its own 128-bit sums. The two were written at the same time and have not been
-compared; one could probably be built on the other.
+**One core, two ways to find groups.** Scans had a Java rollup of their own, by hashing, written at the same time. We hoped to keep only
+one, and ran both on both jobs (`RollupMeasurements`: thread CPU, median of 41, at a load of 140 on 32 cores; ranges are over all runs).
+
+| CPU for each input row | Hashing | Sorting, before | Sorting, on the shared core |
+|---|---|---|---|
+| A scan: 1M rows in 440 groups | 11 to 17 ns | 22 to 46 ns | 42 ns |
+| Late rows: 85,000 in 78,000 groups | 217 to 378 ns, unordered, with fresh tables | 33 to 56 ns | 69 ns |
+| Merging 100,000 partials | Could not: no 128-bit inputs | 25 to 51 ns | 60 ns |
+
+Each wins its own job by two times or more, so both ways of numbering groups stay: `Groups` and `RadixGroups`. All else is now written
+once: the description (`Rollup`), loading columns (`Values`) and the aggregates (`Measures`). The commit "Share one core between the two
+Java rollups" removed `view.RadixRollup`, `Lane` and `Fold`. It has a price: run back to back, late rows took 69 ns against 45, and
+merges 60 against 37. We guessed that writing results one value at a time was the cause; writing them in bulk won back only a part
+(it had been 74 against 33), and we did not find the rest.
 
 **Only reasoned about.** Leaving steps unordered would save the sort, but then a read of the last 30 minutes would scan every
 late row of the last 30 s. Merging large steps in tiers before saving them would group each row twice more for no gain, so only

@@ -5,7 +5,7 @@ import io.tidewater.core.batch.ColumnBuilder;
 import java.util.Arrays;
 import java.util.List;
 
-/** The running state of a {@link Rollup}, worked out a column at a time. One thread uses it. */
+/** The running state of a {@link Rollup} whose groups are found by hashing, a column at a time. One thread uses it. */
 final class Groups {
     /** Beyond this the tables leave the cache, and partial rows may as well be merged by whoever gets them. */
     private static final int MAX_GROUPS = 1 << 17;
@@ -14,17 +14,16 @@ final class Groups {
 
     private final Rollup rollup;
     private final List<Level> levels;
-    private final List<State> states;
+    private final Measures measures;
     /** For each selected row, its group. */
     private int[] groupOf = new int[0];
 
-    private int[] rowCounts = new int[0];
     private long rowCount;
 
     Groups(Rollup rollup) {
         this.rollup = rollup;
         levels = rollup.keys().stream().map(_ -> new Level()).toList();
-        states = rollup.measures().stream().map(State::new).toList();
+        measures = new Measures(rollup.measures());
     }
 
     <E extends Exception> void add(RowFilter.Columns<E> columns, int[] rows, int count) throws E {
@@ -38,37 +37,24 @@ final class Groups {
             }
         }
         rowCount += count;
-        countRows(count);
-        for (State state : states) {
-            state.reserve(size());
-            if (!state.measure.countsRows()) {
-                state.add(columns.load(state.measure.column()), rows, groupOf, count);
-            }
-        }
-    }
-
-    private void countRows(int count) {
-        rowCounts = rowCounts.length < size() ? Arrays.copyOf(rowCounts, 2 * size()) : rowCounts;
-        for (int index = 0; index < count; index++) {
-            rowCounts[groupOf[index]]++;
-        }
+        measures.add(columns, rows, groupOf, count, size());
     }
 
     boolean isFull() {
         return size() >= MAX_GROUPS || rowCount >= MAX_ROWS;
     }
 
-    /** Adds a row for each group, running {@code afterRow} each time, and starts afresh. */
-    void drainTo(BatchBuilder out, Runnable afterRow) {
-        for (int group = 0; group < size(); group++) {
-            for (int key = levels.size() - 1, entry = group; key >= 0; key--) {
-                entry = levels.get(key).write(entry, rollup.keys().get(key).step(), out.column(key));
+    /** Adds a row for each group, running {@code afterRows} now and then, and starts afresh. */
+    void drainTo(BatchBuilder out, Runnable afterRows) {
+        for (int from = 0; from < size(); from += Measures.MAX_TAKEN) {
+            int to = Math.min(size(), from + Measures.MAX_TAKEN);
+            for (int group = from; group < to; group++) {
+                for (int key = levels.size() - 1, entry = group; key >= 0; key--) {
+                    entry = levels.get(key).write(entry, rollup.keys().get(key).step(), out.column(key));
+                }
             }
-            for (int index = 0; index < states.size(); index++) {
-                states.get(index).take(group, rowCounts[group], out.column(levels.size() + index));
-            }
-            rowCounts[group] = 0;
-            afterRow.run();
+            measures.take(from, to, out, levels.size());
+            afterRows.run();
         }
         levels.forEach(Level::clear);
         rowCount = 0;
@@ -76,14 +62,6 @@ final class Groups {
 
     int size() {
         return levels.isEmpty() ? Long.signum(rowCount) : levels.getLast().size;
-    }
-
-    private static void writeWord(long word, ColumnBuilder out) {
-        if (out.column().type().widthBytes() == 4) {
-            out.addInt(Math.toIntExact(word));
-        } else {
-            out.addLong(word);
-        }
     }
 
     /** Numbers the pairs of a group by the earlier keys and a value of one more key. */
@@ -179,8 +157,10 @@ final class Groups {
         int write(int entry, long step, ColumnBuilder out) {
             if ((parents[entry] & 1) == 1) {
                 out.addNull();
+            } else if (out.column().type().widthBytes() == 4) {
+                out.addInt(Math.toIntExact(words[entry] * step));
             } else {
-                writeWord(words[entry] * step, out);
+                out.addLong(words[entry] * step);
             }
             return parents[entry] >>> 1;
         }
@@ -190,104 +170,6 @@ final class Groups {
                 Arrays.fill(slots, 0);
                 size = 0;
             }
-        }
-    }
-
-    /** One measure of every group. A sum of whole numbers is kept as the sums of their upper and lower 32 bits. */
-    private static final class State {
-        private final Rollup.Measure measure;
-        /** Of values for MIN and MAX, and of nulls for the others. */
-        private long[] counts = new long[0];
-
-        private long[] lows = new long[0];
-        private long[] highs = new long[0];
-        private double[] reals = new double[0];
-
-        State(Rollup.Measure measure) {
-            this.measure = measure;
-        }
-
-        void reserve(int groups) {
-            if (counts.length < groups) {
-                counts = Arrays.copyOf(counts, 2 * groups);
-                lows = Arrays.copyOf(lows, counts.length);
-                highs = Arrays.copyOf(highs, counts.length);
-                reals = Arrays.copyOf(reals, counts.length);
-            }
-        }
-
-        void add(Values column, int[] rows, int[] groupOf, int count) {
-            switch (measure.function()) {
-                case COUNT -> countNulls(column, rows, groupOf, count);
-                case SUM -> {
-                    // A null's word is 0, which changes no sum.
-                    countNulls(column, rows, groupOf, count);
-                    if (measure.isFloating()) {
-                        addReals(column, rows, groupOf, count);
-                    } else {
-                        addWholes(column.words, rows, groupOf, count);
-                    }
-                }
-                case MIN, MAX -> addExtremes(column, rows, groupOf, count);
-            }
-        }
-
-        private void countNulls(Values column, int[] rows, int[] groupOf, int count) {
-            for (int index = 0; column.hasNulls && index < count; index++) {
-                if (column.nulls[rows[index]]) {
-                    counts[groupOf[index]]++;
-                }
-            }
-        }
-
-        private void addWholes(long[] words, int[] rows, int[] groupOf, int count) {
-            for (int index = 0; index < count; index++) {
-                long word = words[rows[index]];
-                lows[groupOf[index]] += word & 0xFFFF_FFFFL;
-                highs[groupOf[index]] += word >> 32;
-            }
-        }
-
-        private void addReals(Values column, int[] rows, int[] groupOf, int count) {
-            boolean single = column.type.widthBytes() == 4;
-            for (int index = 0; index < count; index++) {
-                long word = column.words[rows[index]];
-                reals[groupOf[index]] += single ? Float.intBitsToFloat((int) word) : Double.longBitsToDouble(word);
-            }
-        }
-
-        private void addExtremes(Values column, int[] rows, int[] groupOf, int count) {
-            boolean least = measure.function() == Rollup.Function.MIN;
-            for (int index = 0; index < count; index++) {
-                int group = groupOf[index];
-                long word = column.words[rows[index]];
-                if (!column.nulls[rows[index]]
-                        && (counts[group]++ == 0 || (least ? word < lows[group] : word > lows[group]))) {
-                    lows[group] = word;
-                }
-            }
-        }
-
-        /** Writes the group's value, and clears it. */
-        void take(int group, int rows, ColumnBuilder out) {
-            boolean extreme = measure.function() == Rollup.Function.MIN || measure.function() == Rollup.Function.MAX;
-            long present = extreme ? counts[group] : rows - counts[group];
-            if (measure.function() == Rollup.Function.COUNT) {
-                out.addLong(present);
-            } else if (present == 0) {
-                out.addNull();
-            } else if (extreme) {
-                writeWord(lows[group], out);
-            } else if (measure.isFloating()) {
-                out.addDouble(reals[group]);
-            } else {
-                long upper = highs[group] + (lows[group] >>> 32);
-                out.addInt128(upper >> 32, upper << 32 | (lows[group] & 0xFFFF_FFFFL));
-            }
-            counts[group] = 0;
-            lows[group] = 0;
-            highs[group] = 0;
-            reals[group] = 0;
         }
     }
 }

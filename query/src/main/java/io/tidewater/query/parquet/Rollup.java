@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * A GROUP BY plain enough to be computed straight from batches and pages, several times faster than DuckDB can. Its partial
- * rows have the keys and then the measures, and a group may appear in more than one.
+ * rows have the keys and then the measures. A {@link RowFilter} may give a group in more than one, and a {@link SortedRollup} does not.
  */
 public record Rollup(List<Key> keys, List<Measure> measures) {
     /**
@@ -28,9 +28,9 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
             return column.type().equals(ColumnType.REAL) || column.type().equals(ColumnType.DOUBLE);
         }
 
-        ColumnType resultType() {
+        public ColumnType resultType() {
             return switch (function) {
-                case COUNT -> ColumnType.BIGINT;
+                case COUNT, SUM_OF_COUNTS -> ColumnType.BIGINT;
                 case SUM ->
                     isFloating()
                             ? ColumnType.DOUBLE
@@ -45,6 +45,8 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
         COUNT,
         /** A DOUBLE for REAL and DOUBLE, and else a DECIMAL of 38 digits with the column's scale. */
         SUM,
+        /** Merges counts, so it is a BIGINT and never null. */
+        SUM_OF_COUNTS,
         MIN,
         MAX
     }

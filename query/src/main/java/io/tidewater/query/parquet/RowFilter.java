@@ -41,7 +41,7 @@ public final class RowFilter {
         private final Values values;
         private int loadedFieldId = -1;
 
-        private Columns(Rows<E> rows, Values values) {
+        Columns(Rows<E> rows, Values values) {
             this.rows = rows;
             this.values = values;
         }

@@ -32,6 +32,7 @@ final class Values {
     private final boolean mayNarrow;
     private int lastIndex;
     private int[] ints = new int[0];
+    private long[] picked = new long[0];
 
     /**
      * @param mayNarrow whether stored values may be of a wider type. An old cut is read under its own schema, and its rows
@@ -156,7 +157,7 @@ final class Values {
         }
     }
 
-    private void add(ColumnVector source, int from, int count) {
+    void add(ColumnVector source, int from, int count) {
         int first = grow(count);
         int width = source.type().widthBytes();
         long offset = source.valuesOffset() + (long) (width == 0 ? 4 : width) * from;
@@ -173,11 +174,7 @@ final class Values {
                     words[first + row] = source.booleanAt(from + row) ? 1 : 0;
                 }
             }
-            case 16 -> {
-                for (int row = 0; row < count; row++) {
-                    words[first + row] = store(source.longAt(2 * (from + row) + 1), source.longAt(2 * (from + row)));
-                }
-            }
+            case 16 -> addWide(source.bytes(), offset, first);
             default -> addVariable(source, readInts(source, offset, count + 1), first);
         }
         if (source.hasNulls()) {
@@ -192,6 +189,19 @@ final class Values {
         }
         MemorySegment.copy(source.bytes(), ColumnBatch.INT, offset, ints, 0, count);
         return ints;
+    }
+
+    private void addWide(MemorySegment bytes, long offset, int first) {
+        heap.reserve(16 * (size - first));
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, heap.array, heap.at, 16 * (size - first));
+        byte[] array = heap.array;
+        for (int row = first, at = heap.at; row < size; row++, at += 16) {
+            long low = (long) Bytes.LONG.get(array, at);
+            Bytes.BIG_LONG.set(array, at, (long) Bytes.LONG.get(array, at + 8));
+            Bytes.BIG_LONG.set(array, at + 8, low);
+            words[row] = span(at, 16);
+        }
+        heap.at += 16 * (size - first);
     }
 
     private void addVariable(ColumnVector source, int[] ends, int first) {
@@ -247,6 +257,14 @@ final class Values {
     /** Copies the rows {@code rows[0..count)} to a column of the same type. */
     void copyTo(ColumnBuilder out, int[] rows, int count) {
         int width = type.widthBytes();
+        if (!hasNulls && (width == 4 || width == 8)) {
+            picked = picked.length < count ? new long[count] : picked;
+            for (int index = 0; index < count; index++) {
+                picked[index] = words[rows[index]];
+            }
+            writeWords(picked, count, out);
+            return;
+        }
         for (int index = 0; index < count; index++) {
             long word = words[rows[index]];
             if (nulls[rows[index]]) {
@@ -262,6 +280,22 @@ final class Values {
                             Bytes.BIG_LONG.get(heap.array, offsetOf(word) + 8));
                 default -> out.addBytes(MemorySegment.ofArray(heap.array).asSlice(offsetOf(word), lengthOf(word)));
             }
+        }
+    }
+
+    /**
+     * Adds values that are not null to a column: a word for each, or for 16 bytes the lower and then the upper. Batches are
+     * little-endian, as is every machine for which DuckDB is built.
+     */
+    static void writeWords(long[] words, int count, ColumnBuilder out) {
+        if (out.column().type().widthBytes() == 4) {
+            int[] narrow = new int[count];
+            for (int index = 0; index < count; index++) {
+                narrow[index] = Math.toIntExact(words[index]);
+            }
+            out.addValues(MemorySegment.ofArray(narrow), 0, count);
+        } else {
+            out.addValues(MemorySegment.ofArray(words), 0, count);
         }
     }
 }

@@ -40,7 +40,7 @@ public final class Bounds {
     }
 
     /** A value of a column that has bounds, in their terms. */
-    static long valueAt(ColumnVector column, int row) {
+    public static long valueAt(ColumnVector column, int row) {
         ColumnType.Kind kind = column.type().kind();
         return kind == ColumnType.Kind.INTEGER || kind == ColumnType.Kind.DATE ? column.intAt(row) : column.longAt(row);
     }

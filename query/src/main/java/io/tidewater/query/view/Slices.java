@@ -1,6 +1,7 @@
 package io.tidewater.query.view;
 
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.stage.Bounds;
 import io.tidewater.query.stage.Piece;
@@ -21,7 +22,6 @@ final class Slices {
     private final List<Piece> pieces;
     private final Column key;
     private final long window;
-    private final Lane keys = new Lane();
 
     /** @param window slices end at its multiples, where the rows of a piece divide cleanly */
     Slices(List<Piece> pieces, Column key, long window) {
@@ -77,11 +77,10 @@ final class Slices {
     }
 
     private void addRuns(ColumnBatch block, Slice slice, List<HotBatch> runs) {
-        keys.reset(block.rowCount(), false);
-        keys.add(block.column(block.indexOf(key.fieldId())), 0, block.rowCount());
-        for (int from = 0; from < keys.size; from++) {
+        ColumnVector keys = block.column(block.indexOf(key.fieldId()));
+        for (int from = 0; from < block.rowCount(); from++) {
             int to = from;
-            while (to < keys.size && holds(slice, to)) {
+            while (to < block.rowCount() && holds(slice, keys, to)) {
                 to++;
             }
             if (to > from) {
@@ -91,7 +90,11 @@ final class Slices {
         }
     }
 
-    private boolean holds(Slice slice, int row) {
-        return keys.nulls.get(row) ? slice.withNulls : keys.words[row] >= slice.low && keys.words[row] <= slice.high;
+    private static boolean holds(Slice slice, ColumnVector keys, int row) {
+        if (keys.isNull(row)) {
+            return slice.withNulls;
+        }
+        long value = Bounds.valueAt(keys, row);
+        return value >= slice.low && value <= slice.high;
     }
 }

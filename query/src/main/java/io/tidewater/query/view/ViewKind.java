@@ -7,6 +7,7 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.SortedRollup;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.sql.tree.Parser;
@@ -39,7 +40,7 @@ public final class ViewKind implements PieceKind {
      * @param sql printed once, because the engine finds prepared statements by their text
      * @param rollup the same statement without DuckDB, if it is simple enough
      */
-    private record Step(String sql, @Nullable RadixRollup rollup) {}
+    private record Step(String sql, @Nullable SortedRollup rollup) {}
 
     private record Compiled(ViewLayout layout, Step build, Step merge) {}
 
@@ -94,12 +95,12 @@ public final class ViewKind implements PieceKind {
 
     /** Makes the stored columns from the table's, if the view is simple enough. */
     @Nullable
-    RadixRollup buildRollup() {
+    SortedRollup buildRollup() {
         return compiled().build.rollup;
     }
 
     @Nullable
-    RadixRollup mergeRollup() {
+    SortedRollup mergeRollup() {
         return compiled().merge.rollup;
     }
 
@@ -126,12 +127,12 @@ public final class ViewKind implements PieceKind {
 
     @Override
     public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
-        RadixRollup rollup = buildRollup();
+        SortedRollup rollup = buildRollup();
         boolean done = rollup != null
                 && rows instanceof Input.TableRows live
                 && live.files().isEmpty()
                 && live.floor() == null
-                && rollup.run(live.hot(), true, out::addInOrder);
+                && rollup.run(live.hot(), out::addInOrder);
         if (!done) {
             run(compiled().build.sql, rows, out, deadline);
         }
@@ -153,8 +154,8 @@ public final class ViewKind implements PieceKind {
     }
 
     private void mergeRows(List<HotBatch> partials, PieceWriter out, Deadline deadline) {
-        RadixRollup rollup = mergeRollup();
-        if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, true, out::addInOrder))) {
+        SortedRollup rollup = mergeRollup();
+        if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, out::addInOrder))) {
             run(
                     compiled().merge.sql,
                     new Input.TableRows(pieceColumns(table), partials, List.of(), null),

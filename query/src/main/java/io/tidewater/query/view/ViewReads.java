@@ -8,6 +8,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.SortedRollup;
 import io.tidewater.query.sql.extension.Views;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.stage.Concatenation;
@@ -16,7 +17,6 @@ import io.tidewater.query.stage.PieceReader;
 import io.tidewater.query.stage.RawRows;
 import io.tidewater.query.stage.Selection;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -60,17 +60,12 @@ public final class ViewReads implements Views {
     }
 
     private static RawRows.Shortcut shortcut(ViewKind kind) {
-        RadixRollup rollup = kind.buildRollup();
+        SortedRollup rollup = kind.buildRollup();
         ViewLayout layout = kind.layout();
         if (rollup == null || !layout.shown().equals(layout.stored().partialColumns())) {
             return RawRows.Shortcut.NONE;
         }
-        return (rows, result) -> rollup.run(
-                rows.stream()
-                        .map(batch -> new HotBatch(0, 0, batch, 0, batch.rowCount()))
-                        .toList(),
-                false,
-                result);
+        return (rows, result) -> rollup.run(layout.stored().tableColumns(), rows, result);
     }
 
     private Concatenation withRawRows(Read read, PieceReader.Read kept, RawRows.Shortcut shortcut, Deadline deadline) {

@@ -1,46 +1,46 @@
-package io.tidewater.query.view;
+package io.tidewater.query.parquet;
+
+import java.util.Arrays;
 
 /**
  * Finds which rows have equal keys by packing each row's keys and its number into one word and radix-sorting the words. That
  * also puts the groups in the order that a piece wants. One thread uses it, again and again.
  */
-final class Groups {
+final class RadixGroups {
     private static final int MAX_DIGIT_BITS = 11;
 
     private long[] words = new long[0];
     private long[] spare = new long[0];
     private int[] groupOfRow = new int[0];
+    private int[] rowOfGroup = new int[0];
     private int rowCount;
     private int rowBits;
     private int keyBits;
     private int count;
 
     /** How one key's values become small numbers: 0 for a null, and otherwise the distance from a base. */
-    record Code(Lane lane, long base, int bits) {
+    record Code(Values column, long base, int bits) {
         /**
          * The codes of values that agree above their lowest {@code alignBits} agree there too, and a null agrees with none.
          * There are 64 bits if the values lie too far apart.
          */
-        static Code of(Lane lane, int alignBits) {
+        static Code of(Values column, int alignBits) {
             long low = Long.MAX_VALUE;
             long high = Long.MIN_VALUE;
-            for (int from = lane.nulls.nextClearBit(0); from < lane.size; ) {
-                int nextNull = lane.nulls.nextSetBit(from);
-                int to = nextNull < 0 ? lane.size : nextNull;
-                for (int row = from; row < to; row++) {
-                    low = Math.min(low, lane.words[row]);
-                    high = Math.max(high, lane.words[row]);
+            for (int row = 0; row < column.size; row++) {
+                if (!column.hasNulls || !column.nulls[row]) {
+                    low = Math.min(low, column.words[row]);
+                    high = Math.max(high, column.words[row]);
                 }
-                from = lane.nulls.nextClearBit(to);
             }
             if (low > high) {
-                return new Code(lane, 0, alignBits);
+                return new Code(column, 0, alignBits);
             }
             if (low < Long.MIN_VALUE / 4 || high > Long.MAX_VALUE / 4) {
-                return new Code(lane, 0, Long.SIZE);
+                return new Code(column, 0, Long.SIZE);
             }
             long base = ((low >> alignBits) - 1) << alignBits;
-            return new Code(lane, base, Long.SIZE - Long.numberOfLeadingZeros(high - base));
+            return new Code(column, base, Long.SIZE - Long.numberOfLeadingZeros(high - base));
         }
     }
 
@@ -52,6 +52,7 @@ final class Groups {
             words = new long[rows + rows / 4];
             spare = new long[words.length];
             groupOfRow = new int[words.length];
+            rowOfGroup = new int[words.length];
         }
         for (int row = 0; row < rows; row++) {
             words[row] = row;
@@ -69,12 +70,12 @@ final class Groups {
             return false;
         }
         long mask = (1L << (toBit - fromBit)) - 1;
-        long[] values = code.lane.words;
+        long[] values = code.column.words;
         for (int row = 0; row < rowCount; row++) {
             words[row] |= ((values[row] - code.base) >>> fromBit & mask) << shift;
         }
-        for (int row = code.lane.nulls.nextSetBit(0); row >= 0; row = code.lane.nulls.nextSetBit(row + 1)) {
-            words[row] &= ~(mask << shift);
+        for (int row = 0; code.column.hasNulls && row < rowCount; row++) {
+            words[row] &= code.column.nulls[row] ? ~(mask << shift) : -1;
         }
         keyBits += toBit - fromBit;
         return true;
@@ -91,7 +92,9 @@ final class Groups {
         for (int index = 0; index < rowCount; index++) {
             long key = words[index] >>> rowBits;
             count += Long.signum(key - previous);
-            groupOfRow[(int) words[index] & ((1 << rowBits) - 1)] = count - 1;
+            int row = (int) words[index] & ((1 << rowBits) - 1);
+            groupOfRow[row] = count - 1;
+            rowOfGroup[count - 1] = row;
             previous = key;
         }
     }
@@ -117,8 +120,9 @@ final class Groups {
         return count;
     }
 
-    int rowCount() {
-        return rowCount;
+    /** A row of each of the groups {@code [from, to)}. */
+    int[] samples(int from, int to) {
+        return Arrays.copyOfRange(rowOfGroup, from, to);
     }
 
     /** By row, its group. Groups are numbered in order, from 0. */
