@@ -46,6 +46,13 @@ the cause of the first. `piece_catch_ups_total` was added to tell a fall back to
 second. An idle cluster at a load of 45 answered a view read in 12 ms (p99 20 ms), of which serving pieces took about 1 ms of CPU.
 None of this has been measured at the full burst rate or on a quiet machine.
 
-**What it costs.** A node that loses a partition, or a race to save, makes up to 30 s of its chain again. Each writer merges only
+**Handing over.** At first a node that lost one partition made its whole chain again, up to 30 s of rows, which is our best guess at the
+lag of 2 s above. Now it keeps the chain and saves it at once, while the new leader waits up to 5 s before saving that partition. So
+each should redo only the second or two since the move. Sealing at a move also matters to `durable`: the new leader used to start the
+15 s interval afresh for rows that had already waited, which would explain a lag of 24 s seen after a restart. Both causes were found
+by reading, and neither gain has been measured. A second chain for gained partitions would redo less still, for much more code.
+
+**What it costs.** A handover that runs out, as when the store is down, still costs the whole chain, and until the save a view's reads
+compute the old leader's unsaved ranges from raw rows. Each writer merges only
 its own pieces, so a group is stored once for each node, and the manifest grows with the number of nodes. It has not been run
 beyond three.

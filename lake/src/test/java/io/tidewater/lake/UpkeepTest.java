@@ -13,6 +13,7 @@ import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
@@ -117,6 +118,18 @@ class UpkeepTest {
             assertThat(cluster.files(older)).hasSizeBetween(4, 24);
             cluster.assertExact(older);
         }
+    }
+
+    @Test
+    void aNewLeaderSealsItsRowsWithoutWaitingForTheInterval() {
+        start(Tables.readings(3), "seal.interval", "1h");
+        cluster.write(1, 7);
+        cluster.assignments = IntStream.range(0, 3)
+                .mapToObj(partition -> new Assignment(partition == 1 ? 2 : 1, "n" + partition, 1, List.of(), List.of()))
+                .toList();
+        cluster.publish();
+        cluster.awaitDurable();
+        cluster.assertAllDurable();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
 import io.tidewater.lake.task.Loop;
 import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -24,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
@@ -32,6 +34,8 @@ public final class TableSealer implements AutoCloseable {
     private static final long RESTING_TICK_MILLIS = 250;
     private static final long IDLE_TICK_MILLIS = 500;
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
+    /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
+    private static final long TAKEOVER_MILLIS = 1_500;
 
     /** What all of a node's sealers share. */
     public record Services(
@@ -61,6 +65,7 @@ public final class TableSealer implements AutoCloseable {
     private @Nullable TablePlacement placement;
     private long markedVersion;
     private long seenBytes;
+    private long hurryAtMillis = Long.MAX_VALUE;
 
     /** The newest revision that a file was written under. */
     private long revision;
@@ -103,6 +108,10 @@ public final class TableSealer implements AutoCloseable {
             return IDLE_TICK_MILLIS;
         }
         catchUp(latest, known.root());
+        if (Tasks.nowMillis() >= hurryAtMillis) {
+            hurryAtMillis = Long.MAX_VALUE;
+            queue.hurry();
+        }
         if (hurried.getAndSet(false)) {
             queue.hurry();
         }
@@ -135,6 +144,11 @@ public final class TableSealer implements AutoCloseable {
         if (placement != null && placement.committerTerm() != latest.committerTerm()) {
             queue.sendAgain();
         }
+        if (latest != placement && hasLeaderMoved(latest)) {
+            // Rows that have waited under the old leader must not wait a whole interval again.
+            queue.hurry();
+            hurryAtMillis = Tasks.nowMillis() + TAKEOVER_MILLIS;
+        }
         int lost = queue.settle(root);
         lostSeals.add(lost);
         if (lost > 0 || root.version() != markedVersion || latest != placement) {
@@ -142,6 +156,19 @@ public final class TableSealer implements AutoCloseable {
             markedVersion = root.version();
         }
         placement = latest;
+    }
+
+    /** Whether a partition that this node leads or led has entered an epoch other than its first. */
+    private boolean hasLeaderMoved(TablePlacement latest) {
+        String self = services.node().nodeId();
+        List<Assignment> before = placement == null ? List.of() : placement.assignments();
+        return IntStream.range(0, latest.assignments().size()).anyMatch(partition -> {
+            Assignment now = latest.assignments().get(partition);
+            Assignment old = partition < before.size() ? before.get(partition) : null;
+            return now.epoch() > (old == null ? 1 : old.epoch())
+                    && (now.leader().equals(self)
+                            || (old != null && old.leader().equals(self)));
+        });
     }
 
     private SealQueue.Load load(ClusterState state) {

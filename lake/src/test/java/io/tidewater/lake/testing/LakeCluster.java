@@ -8,6 +8,7 @@ import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -45,6 +46,7 @@ public final class LakeCluster implements AutoCloseable {
     public final FaultyStore store = new FaultyStore();
     public final OutsideReader outside = new OutsideReader(store);
     public final FakeLog log;
+    public volatile List<Assignment> assignments = List.of();
 
     private final Path directory;
     private final Map<String, String> settings;
@@ -126,7 +128,7 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     public ClusterState state() {
-        TablePlacement placement = new TablePlacement(table, List.of(), "n" + committer, term);
+        TablePlacement placement = new TablePlacement(table, assignments, "n" + committer, term);
         return new ClusterState(
                 term, incarnation, Map.copyOf(members), dropped ? Map.of() : Map.of(Tables.ID, placement));
     }

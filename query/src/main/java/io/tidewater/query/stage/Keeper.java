@@ -66,7 +66,8 @@ final class Keeper {
     }
 
     synchronized long shortenChain() throws IOException {
-        while (true) {
+        // A piece with rows from before and after a leader's move could not be handed over.
+        while (!state.isHandingOver()) {
             List<Chain.Link> links = new ArrayList<>(state.links());
             links.removeAll(saving);
             List<Chain.Link> run = policy.toMergeUnsaved(links, durable(), System.nanoTime());
@@ -76,6 +77,7 @@ final class Keeper {
             }
             state.replace(run, merged);
         }
+        return Duty.SLEEP;
     }
 
     /** Saves only durable rows: a restore from the store loses the others, and a piece could not give them up. */
@@ -98,7 +100,11 @@ final class Keeper {
     }
 
     private synchronized List<Chain.Link> beginSaving() {
-        saving = parts.store().isKnownDown() ? List.of() : policy.toSave(state.links(), durable(), System.nanoTime());
+        StageState.Savable savable = state.savable();
+        List<Chain.Link> due = savable.urgent().isEmpty()
+                ? policy.toSave(savable.all(), durable(), System.nanoTime())
+                : policy.withoutWaiting().toSave(savable.urgent(), durable(), System.nanoTime());
+        saving = parts.store().isKnownDown() ? List.of() : due;
         return saving;
     }
 

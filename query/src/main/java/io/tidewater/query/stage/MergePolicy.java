@@ -39,6 +39,10 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes) {
         return due ? chain.subList(0, count) : List.of();
     }
 
+    MergePolicy withoutWaiting() {
+        return new MergePolicy(0, 0, fullBytes);
+    }
+
     boolean hasDurableStart(List<Chain.Link> chain, long @Nullable [] durable) {
         return durablePrefix(chain, durable) > 0;
     }

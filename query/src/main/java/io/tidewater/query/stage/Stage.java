@@ -6,6 +6,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 /** One view or index on this node: its state, and the duties that work on it. Any thread may call. */
 final class Stage implements CatchUp.Listener, AutoCloseable {
     private static final long UPKEEP_MILLIS = 500;
+    /** Enough for a seal, a commit and a save. */
+    private static final long HANDOVER_MILLIS = 5_000;
 
     private final StageId id;
     private final PieceKind kind;
@@ -46,7 +49,9 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         this.kind = binding.kind();
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
-        this.state = new StageState(reachedBefore, workers::runSoon);
+        long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
+        this.state = new StageState(
+                reachedBefore, workers::runSoon, TimeUnit.MILLISECONDS.toNanos(Math.min(HANDOVER_MILLIS, saveMillis)));
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.catchUps = parts.node()
                 .metrics()
@@ -62,7 +67,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
 
         String name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
-        long upkeepMillis = Math.min(UPKEEP_MILLIS, parts.node().settings().get(StageSettings.SAVE_INTERVAL));
+        long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
         this.loading = new Duty("Loading " + name, workers, 0, this::load);
         this.following = new Duty("Updating " + name, workers, stepMillis, follower);
         this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
@@ -87,8 +92,11 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     /** Called with each new placement of the table, the first of which starts the stage. */
     void follow(TablePlacement placement, long incarnation) {
         String self = parts.node().nodeId();
-        if (state.follow(placement.assignments(), incarnation, self) || !state.isLoaded()) {
+        if (state.follow(placement.assignments(), incarnation, self, System.nanoTime()) || !state.isLoaded()) {
             loading.wake();
+        }
+        if (state.isHandingOver()) {
+            saving.wake();
         }
         boolean wasCommitter = isCommitter;
         isCommitter = placement.committer().equals(self);
@@ -146,8 +154,14 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     }
 
     private long save(Keeper keeper) throws IOException {
-        if (state.dropDamaged()) {
+        boolean wasHandingOver = state.isHandingOver();
+        if (state.dropStale(System.nanoTime())) {
             following.wake();
+        }
+        if (wasHandingOver) {
+            // No event marks the end of a handover, and the chain is not shortened until then.
+            saving.wake();
+            shortening.wake();
         }
         return keeper.save();
     }

@@ -19,21 +19,19 @@ final class StageState {
     /** The furthest that the chain has ever reached. Reads stay exact while a chain that was cut back is made again. */
     private final long[] reached;
 
-    /** By partition, the epoch in which this node leads it, or 0. */
-    private final int[] ledEpochs;
-
-    private long incarnation;
+    private final Leadership leadership;
 
     /**
      * @param reachedBefore the progress of the stage that this one rebuilds, or zeros
      * @param closer closes pieces, which takes the disk, for callers that must not wait
+     * @param handoverNanos see {@link Leadership}
      */
-    StageState(long[] reachedBefore, Executor closer) {
+    StageState(long[] reachedBefore, Executor closer, long handoverNanos) {
         this.closer = closer;
         this.manifest = Manifest.empty(reachedBefore.length);
         this.chain = new Chain(manifest.boundary());
         this.reached = reachedBefore.clone();
-        this.ledEpochs = new int[reachedBefore.length];
+        this.leadership = new Leadership(reachedBefore.length, handoverNanos);
     }
 
     synchronized Manifest manifest() {
@@ -81,46 +79,53 @@ final class StageState {
     }
 
     /**
-     * Lets go of unsaved pieces with rows of partitions that another node leads, or may have led meanwhile.
+     * Lets go of unsaved pieces with rows of partitions that other nodes may have led meanwhile.
      *
      * @return whether this node has gained a partition
      */
-    boolean follow(List<Assignment> assignments, long newIncarnation, String nodeId) {
-        boolean gained = false;
-        List<Piece> dropped = List.of();
-        synchronized (this) {
-            boolean[] lost = new boolean[ledEpochs.length];
-            boolean anyLost = false;
-            for (int partition = 0; partition < ledEpochs.length; partition++) {
-                Assignment assignment = assignments.get(partition);
-                int before = ledEpochs[partition];
-                int now = assignment.leader().equals(nodeId) ? assignment.epoch() : 0;
-                boolean unbroken = before != 0 && now != 0 && now <= before + 1 && newIncarnation == incarnation;
-                lost[partition] = before != 0 && !unbroken;
-                anyLost |= lost[partition];
-                gained |= now != 0 && !unbroken;
-                ledEpochs[partition] = now;
-            }
-            incarnation = newIncarnation;
-            if (anyLost) {
-                dropped = chain.keepOnly(partition -> !lost[partition]);
-            }
+    synchronized boolean follow(List<Assignment> assignments, long incarnation, String nodeId, long nowNanos) {
+        Leadership.Change change = leadership.follow(assignments, incarnation, nodeId, nowNanos);
+        if (!change.broken().isEmpty()) {
+            release(chain.keepOnly(partition -> !change.broken().get(partition)));
         }
-        release(dropped);
-        return gained;
+        return change.hasGained();
     }
 
-    /** Returns whether the chain had a damaged piece, whose rows must then be read again. */
-    synchronized boolean dropDamaged() {
-        if (chain.links().stream().noneMatch(link -> link.piece().isDamaged())) {
+    /** Lets go of damaged pieces, and of those that a handover did not save in time. Returns whether rows must be read again. */
+    synchronized boolean dropStale(long nowNanos) {
+        boolean ended = leadership.endHandoverIfDue(nowNanos);
+        if (!ended && chain.links().stream().noneMatch(link -> link.piece().isDamaged())) {
             return false;
         }
-        release(chain.keepOnly(_ -> true));
-        return true;
+        List<Piece> dropped = chain.keepOnly(partition -> !ended || leads(partition));
+        release(dropped);
+        return !dropped.isEmpty();
+    }
+
+    synchronized boolean isHandingOver() {
+        return leadership.isHandingOver();
+    }
+
+    /** @param urgent the start of {@code all} up to the last piece with a partition that this node has given up */
+    record Savable(List<Chain.Link> all, List<Chain.Link> urgent) {}
+
+    /** The start of the chain, up to the first piece with a partition whose old leader may still be saving it. */
+    synchronized Savable savable() {
+        if (!leadership.isHandingOver()) {
+            return new Savable(chain.links(), List.of());
+        }
+        List<Chain.Link> all = chain.links().stream()
+                .takeWhile(link -> !leadership.hasTakenOverSome(link.piece().ranges()))
+                .toList();
+        int end = all.size();
+        while (end > 0 && !leadership.hasGivenUpSome(all.get(end - 1).piece().ranges())) {
+            end--;
+        }
+        return new Savable(all, all.subList(0, end));
     }
 
     synchronized boolean leads(int partition) {
-        return ledEpochs[partition] != 0;
+        return leadership.leads(partition);
     }
 
     /** Takes over the caller's reference. A piece that no longer fits is dropped, and its rows are read again. */

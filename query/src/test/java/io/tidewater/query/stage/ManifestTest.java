@@ -61,7 +61,7 @@ class ManifestTest {
         List.of(first, second, slow, justInTime)
                 .forEach(piece -> store.put(piece.key(), new byte[1], Deadline.afterMillis(1)));
         Manifest[] stored = {manifest};
-        StageState state = new StageState(new long[2], Runnable::run);
+        StageState state = new StageState(new long[2], Runnable::run, 0);
         state.learn(manifest);
         Listing listing = new Listing(store);
         Collector collector = new Collector(STAGE, listing, state, edit -> stored[0] = edit.applyTo(stored[0]), 1);
