@@ -147,7 +147,8 @@ final class Bindings {
                 .formatted(
                         IntStream.range(0, columns.size())
                                 .mapToObj(index -> DuckTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
-                                        + identifier(columns.get(index).name()))
+                                        + Statement.identifier(
+                                                columns.get(index).name()))
                                 .collect(joining(", ")),
                         InputFunction.NAME,
                         sources.size() - 1);
@@ -206,11 +207,9 @@ final class Bindings {
     }
 
     private static String names(List<Column> columns) {
-        return columns.stream().map(column -> identifier(column.name())).collect(joining(", "));
-    }
-
-    private static String identifier(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
+        return columns.stream()
+                .map(column -> Statement.identifier(column.name()))
+                .collect(joining(", "));
     }
 
     private static String literal(String text) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.tree;
 
+import io.tidewater.query.engine.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,10 +39,6 @@ public final class SqlPrinter {
 
     public static String display(Query query) {
         return new SqlPrinter(true).query(query).out.toString();
-    }
-
-    public static String identifier(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
     }
 
     private SqlPrinter query(Query query) {
@@ -372,7 +369,7 @@ public final class SqlPrinter {
     }
 
     private SqlPrinter name(String name) {
-        return text(forDisplay && PLAIN_NAME.matcher(name).matches() ? name : identifier(name));
+        return text(forDisplay && PLAIN_NAME.matcher(name).matches() ? name : Statement.identifier(name));
     }
 
     private SqlPrinter text(String text) {

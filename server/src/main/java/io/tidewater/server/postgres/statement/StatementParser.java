@@ -308,7 +308,7 @@ public final class StatementParser {
 
     private static String quoted(List<String> names, String separator) {
         return names.stream()
-                .map(name -> '"' + name.replace("\"", "\"\"") + '"')
+                .map(io.tidewater.query.engine.Statement::identifier)
                 .collect(Collectors.joining(separator));
     }
 }
