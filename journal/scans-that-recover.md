@@ -25,6 +25,10 @@ start. It is not pinned, because that would keep garbage for hours. No name is u
 keeps the rule simple, and only if it covered something; otherwise a follower that lacks the rows would win at once, again and again.
 The 500 ms and the limit of 8 are judgements. We did not tune them.
 
+**Measured** once in `OutageReadsTest`, at a load of 150 on 32 cores: with the store down and the file's writer killed, a table, a view
+and a search each answered exactly, in about 3 s. Each failed fetch waits 400 ms for the store to come back, and each query tries the
+file several times before it turns to the window. Remembering for a few seconds that a file failed would save most of that.
+
 **What is left.** A result over 16 MiB still fails if its node dies late, or if an uncached file turns up after rows have left. A node
 that started during the outage remembers no older version. Remembered versions thin out with age, so a query that reaches back
 nearly to the window's start may find none old enough.
