@@ -73,6 +73,18 @@ final class FairShares {
         heaviestTable.raiseTo(table, turnover);
     }
 
+    /** For what a producer wrote through earlier leaders. Without it, every move would make a flood look light. */
+    void recallProducer(Usage producer, double bytes) {
+        producer.add(bytes, turnover());
+        heaviestProducer.raiseTo(producer, turnover());
+    }
+
+    /** A partition's backlog counts against its table at whichever node leads it. Negative when this one stops. */
+    void moveTable(Usage table, long bytes) {
+        table.add((double) bytes, turnover());
+        heaviestTable.raiseTo(table, turnover());
+    }
+
     private double turnover() {
         return (double) backlog.drainedBytes() / budgetBytes;
     }

@@ -82,6 +82,7 @@ final class Leadership {
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.votes = new long[assignment.replicas().size()];
+        local.shares().moveTable(partition.table.usage, replica.backlogBytes());
     }
 
     int epoch() {
@@ -110,7 +111,15 @@ final class Leadership {
 
     /** The empty name stands for all who write without one. */
     Writer writer(String name) {
-        return writers.computeIfAbsent(name, _ -> new Writer(replica.copyOfProducer(name)));
+        return writers.computeIfAbsent(name, this::recall);
+    }
+
+    private Writer recall(String name) {
+        Writer writer = new Writer(replica.copyOfProducer(name));
+        boolean onlyWriter = name.isEmpty() && replica.producerCount() == 0;
+        double bytes = onlyWriter ? replica.backlogBytes() : replica.backlogBytesOf(writer.producer);
+        local.shares().recallProducer(writer.usage, bytes);
+        return writer;
     }
 
     /** Lets go of a producer that has only been refused, so that such requests cost no memory. */
@@ -258,6 +267,9 @@ final class Leadership {
             partition.owesTail = hasUnreplicated();
             replica.setLed(false);
             leaders.progressed(partition.table);
+        }
+        if (phase != Phase.STOPPED) {
+            local.shares().moveTable(partition.table.usage, -replica.backlogBytes());
         }
         phase = Phase.STOPPED;
         feeds.forEach(Feed::stop);

@@ -18,7 +18,7 @@ final class Usage {
     }
 
     void add(double addedBytes, double turnover) {
-        bytes = bytes(turnover) + addedBytes;
+        bytes = Math.max(0, bytes(turnover) + addedBytes);
     }
 
     void raiseTo(Usage other, double turnover) {

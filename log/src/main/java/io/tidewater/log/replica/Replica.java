@@ -279,8 +279,24 @@ public final class Replica {
         return sealableBytes;
     }
 
-    long backlogBytes() {
+    public long backlogBytes() {
         return backlogBytes;
+    }
+
+    /** About how much of the backlog a producer wrote, judging by the batches that it is remembered for. */
+    public double backlogBytesOf(Producer producer) {
+        long bytes = 0;
+        long oldest = lastNumber();
+        long sequence = producer.nextSequence() - 1;
+        for (; producer.remembers(sequence); sequence--) {
+            oldest = numberHolding(producer.positionCovering(sequence));
+            if (oldest <= durable || oldest > lastNumber()) {
+                return bytes;
+            }
+            bytes += index.sizeBytes(oldest - 1, oldest);
+        }
+        // Its earlier batches are taken to have had the same share of the records.
+        return sequence < 0 ? bytes : (double) bytes * (lastNumber() - durable) / (lastNumber() - oldest + 1);
     }
 
     /** Whether a record that is not durable lies in or before the segment. */

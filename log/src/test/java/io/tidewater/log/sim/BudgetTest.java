@@ -10,8 +10,11 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admission and disk use, in simulated time. */
 class BudgetTest {
@@ -28,6 +31,31 @@ class BudgetTest {
                         .count())
                 .isBetween(flood.size() / 2L, flood.size() - 100L);
         assertThat(quiet).hasSizeGreaterThan(90).allMatch(reply -> reply.problem() == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "flood"})
+    void aFloodIsNotForgottenWhenItsPartitionChangesLeader(String producer) {
+        Scene scene = new Scene(3);
+        scene.lake.down = true;
+        long[] sequences = new long[3];
+        IntPredicate accepts = partition -> {
+            long sequence = producer.isEmpty() ? 0 : sequences[partition];
+            Reply<WriteAck> reply =
+                    scene.write(scene.world.promises.newWrite(partition, producer, sequence, 200), Level.REPLICATED);
+            sequences[partition] += reply.problem() == null ? 1 : 0;
+            return reply.problem() == null;
+        };
+        for (int move = 0; move < 6; move++) {
+            boolean accepted;
+            do {
+                accepted = IntStream.range(0, 3).filter(accepts).toArray().length > 0;
+            } while (accepted);
+            scene.controller.elect(move % 3, "n" + (move + 1 + move / 3) % 3);
+            scene.settle();
+        }
+
+        assertThat(scene.node(0).log().load().backlogBytes()).isLessThan(Scene.BUDGET_BYTES * 88 / 100);
     }
 
     @Test
