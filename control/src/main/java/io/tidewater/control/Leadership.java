@@ -53,6 +53,7 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     private final Peers peers;
     private final Voter.Term term;
     private final Timing timing;
+    private final List<String> voters;
     private final Controller controller;
     private final Thread keeper;
     private final Map<String, String> located = new HashMap<>();
@@ -66,6 +67,7 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     private volatile boolean ended;
 
     Leadership(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
+        this.voters = voters;
         this.around = around;
         this.peers = around.context().peers();
         this.term = term;
@@ -157,7 +159,9 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     public void sync(Member member, ControlProtocol.Sync sync) {
         syncs.increment();
         sync.changes().forEach(change -> syncBytes.add(change.length));
-        if (!member.nativeAddress().equals(located.put(member.id(), member.nativeAddress()))) {
+        // A voter is where the settings say: its stored address may be from before it moved.
+        if (!voters.contains(member.id())
+                && !member.nativeAddress().equals(located.put(member.id(), member.nativeAddress()))) {
             peers.locate(member.id(), member.nativeAddress());
         }
         peers.call(member.id(), ControlProtocol.SYNC, sync, timing.failureTimeoutMillis())

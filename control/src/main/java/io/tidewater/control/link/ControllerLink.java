@@ -60,6 +60,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private final Member self;
     private final Peers peers;
     private final LongSupplier logIncarnation;
+    private final List<String> voterIds;
     private final VoterCalls voters;
     private final long registerEveryMillis;
     private final ScheduledExecutorService applier = Executors.newSingleThreadScheduledExecutor(
@@ -87,6 +88,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         this.self = self;
         this.peers = peers;
         this.logIncarnation = logIncarnation;
+        this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
         link = new Link(self.id(), self.runId());
         // Other nodes may be a thousand, all asking at once.
@@ -272,6 +274,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         ControlState next = Link.advance(read(Link::state), changes);
         changes.stream()
                 .flatMap(change -> change.members().stream())
+                .filter(member -> !voterIds.contains(member.id()))
                 .map(member -> next.members().get(member.id()))
                 .filter(Objects::nonNull)
                 .forEach(member -> peers.locate(member.id(), member.nativeAddress()));
