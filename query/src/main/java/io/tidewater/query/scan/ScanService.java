@@ -46,7 +46,16 @@ public final class ScanService implements Scans, AutoCloseable {
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
         KeptRollups rollups = new KeptRollups(node.memoryBytes() / 256);
-        this.worker = new Worker(node, new TaskRun.Tools(engine, hotTier, hotKeys, files, rollups, maxRollupRows));
+        this.worker = new Worker(
+                node,
+                new TaskRun.Tools(
+                        engine,
+                        hotTier,
+                        hotKeys,
+                        files,
+                        rollups,
+                        maxRollupRows,
+                        new Semaphore(Math.max(2, node.cores()))));
         timer.scheduleWithFixedDelay(hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
         cluster.subscribe(this::abandonSilentNodes);
     }

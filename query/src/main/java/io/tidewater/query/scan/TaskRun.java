@@ -1,6 +1,8 @@
 package io.tidewater.query.scan;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
@@ -20,12 +22,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one task on a worker's thread: first its hot ranges, then its files. */
 final class TaskRun {
     /** Pinned rows hold up the log, so a reader that stalls for this long loses its query. */
     private static final long MAX_PINNED_WAIT_MILLIS = 60_000;
+
+    private static final long PIN_CHECK_MILLIS = 100;
 
     /** Rows picked in Java go to the fragment in sets of this size. */
     private static final long MAX_PICKED_BYTES = 8 << 20;
@@ -41,7 +47,8 @@ final class TaskRun {
             HotKeys hotKeys,
             OpenFiles.Shared files,
             KeptRollups rollups,
-            long maxRollupRows) {}
+            long maxRollupRows,
+            Semaphore pinning) {}
 
     private final Tools tools;
     private final Task task;
@@ -74,6 +81,26 @@ final class TaskRun {
                                 exchange::add);
     }
 
+    /**
+     * Pinning verifies every record, from disk if the backlog has outgrown memory, and cannot be cancelled. So only a few
+     * tasks do it at a time, and those that are given up while they wait never start.
+     */
+    private HotRows pinInTurn(PositionRanges ranges) {
+        try {
+            do {
+                exchange.check();
+            } while (!tools.pinning().tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
+        }
+        try {
+            return tools.hotTier().pin(job.tableId(), ranges);
+        } finally {
+            tools.pinning().release();
+        }
+    }
+
     void run() {
         long startNanos = System.nanoTime();
         PositionRanges candidates = task.hot().isEmpty() ? task.hot() : hotToRead();
@@ -82,7 +109,7 @@ final class TaskRun {
         long hotBytes = 0;
         if (!candidates.isEmpty()) {
             exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
-            try (HotRows rows = tools.hotTier().pin(job.tableId(), candidates)) {
+            try (HotRows rows = pinInTurn(candidates)) {
                 new Tiling(candidates).cover(rows.covered());
                 missing = candidates.minus(rows.covered());
                 for (HotBatch batch : rows.batches()) {
