@@ -8,9 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 
 /**
- * Names, in decimal, the cluster incarnation that this node's logs belong to. The controller's client reads it before the
+ * Names the cluster incarnation that this node's logs belong to. The controller's client reads it before the
  * node registers, since surviving logs block a restore. The log's first sync in a run also syncs the folder.
  */
 final class IncarnationFile {
@@ -25,7 +26,8 @@ final class IncarnationFile {
     long read() {
         try {
             String text = Files.exists(path) ? new String(Files.readAllBytes(path), US_ASCII) : "";
-            return text.matches("\\d{1,18}") ? Long.parseLong(text) : 0;
+            long named = text.matches("\\d{1,18} \\w+") ? Long.parseLong(text.split(" ", 2)[0]) : 0;
+            return text.equals(textOf(named)) ? named : 0;
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read " + path, e);
         }
@@ -39,13 +41,19 @@ final class IncarnationFile {
             if (read() != incarnation) {
                 Path fresh = path.resolveSibling("incarnation.new");
                 Files.deleteIfExists(fresh);
-                Files.writeString(
-                        fresh, Long.toString(incarnation), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+                Files.writeString(fresh, textOf(incarnation), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
                 Files.move(fresh, path, StandardCopyOption.ATOMIC_MOVE);
             }
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot write " + path, e);
         }
         recorded = incarnation;
+    }
+
+    /** One flipped bit can turn a digit into another, so a checksum follows. */
+    private static String textOf(long incarnation) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(Long.toString(incarnation).getBytes(US_ASCII));
+        return incarnation + " " + Long.toHexString(checksum.getValue());
     }
 }
