@@ -58,6 +58,7 @@ simulated core.
 | A query that reached a node during its planned stop got `INTERNAL` | Fixed |
 | A node that was cut off denied a table whose `CREATE` had returned, and let `DROP TABLE IF EXISTS` succeed without effect | Fixed. It showed in the planted-bug runs, where it had nothing to do with the plant |
 | A request in the instant that a node finished starting got `NOT_FOUND`, once in a million calls | Fixed |
+| A flipped bit turned the 15 in `log/incarnation` into 35. The node then waited for an operator, which ended the hour's run at 56 minutes | Fixed: a checksum |
 | Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | **Open.** Seen once, with no thread dump; stalls now take one. 24 more restarts of all nodes did not bring it back, and sampled restarts showed no full collection |
 | With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | **Open.** The machine's load average was up to 250 on 32 cores, so starvation is not ruled out |
 
@@ -83,3 +84,9 @@ hot tier, sealing every second, merges of three files and a one-second grace for
 | 9 | 24 kills of all nodes | 3 | 471 | 336,263 | 0 |
 | 21 | kills, pauses, cuts, after the fix for names | 3 | 196 | 41,364 | 0 |
 | 100 | all, stopped early | 3 | 1,065 | 463,009 | 3: the library. 2 more were the checker's own stop |
+| 100 | all, 14 losses of all disks among them | 3 | 3,366 | 1,324,911 | 188: the frozen node, `NOT_FOUND`, 2 `INTERNAL`, and 2 stalls on the incarnation with the 182 writes that they left unsettled |
+| 8 | as above, on later code and at about half the machine load | 3, tight, small cache | 562 | 228,179 | 0, which does not explain the first result |
+| 30 | all | 4, tight | 377 | 147,164 | 0 |
+| 31 | all | 3 | 234 | 101,632 | 0 |
+
+No run has yet gone a whole hour without a violation. Of the longest run's, all but the frozen node have been fixed since.
