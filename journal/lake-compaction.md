@@ -34,3 +34,18 @@ merges took about 0.2 CPU-seconds for each million rows written, and sealing 0.5
 
 A quiet group is tidied at 50,000 rows for each second of quiet. That rewrites a trickle often (8.6 times at 200 rows a
 second), which is cheap, and it keeps such a table at about four files.
+
+## Half an hour under load
+
+`bench halyard --scale 0.05 --seconds 1800` ran on three nodes at commit 0c5c62f: 135M rows at 75,000 a second, with all 27,192
+answers right. Other work kept the machine's load average between 55 and 270, so the latencies show a trend at best.
+
+| Minutes | 1 to 10 | 10 to 20 | 20 to 30 |
+|---|---|---|---|
+| Data files of `meter_readings`, sampled each minute | 10 to 24 | 13 to 27 | 15 to 27 |
+| Data files of `sensor_readings` | 3 to 9 | 7 to 12 | 9 to 22 |
+| Write-to-answer: median of the 5 s p99s | 55 ms | 75 ms | 71 ms |
+| View read: the same | 72 ms | 86 ms | 85 ms |
+
+The counts include the large files, which must grow with the data. A node's log stayed at about 513 MiB, and its resident memory at
+1.2 to 1.3 GiB. The run was a twentieth of the full rate, so it says nothing about keeping up at that rate.
