@@ -43,7 +43,7 @@ class StoredFormatTest {
             }
         }
 
-        assertThat(folder.resolve("a/log/incarnation")).hasContent("1");
+        assertThat(folder.resolve("a/log/incarnation")).hasContent("1 90f599e3");
         assertThat(entries).extracting(Entry::type).containsExactly(3, 1, 1);
         assertThat(entries.get(0).payload().getLong(0)).isEqualTo(TABLE);
         assertThat(entries.get(0).payload().limit()).isEqualTo(56);
