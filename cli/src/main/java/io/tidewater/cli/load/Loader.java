@@ -10,7 +10,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.query.engine.Statement;
+import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -67,7 +67,7 @@ public final class Loader {
         }
         if (options.level() == Level.DURABLE) {
             // A cut covers the rows of an interrupted earlier run too.
-            try (QueryResult latest = client.query("SELECT 1 FROM " + Statement.identifier(tableName) + " LIMIT 0")) {
+            try (QueryResult latest = client.query("SELECT 1 FROM " + Identifiers.quote(tableName) + " LIMIT 0")) {
                 Deadline.afterMillis(Long.MAX_VALUE)
                         .await(client.whenReached(
                                 Level.DURABLE.label(), List.of(latest.cut()), Duration.ofMinutes(10)));
@@ -163,8 +163,8 @@ public final class Loader {
             throw new IOException(file + " has no columns to make a table from");
         }
         String statement = findings.readings().stream()
-                .map(reading -> Statement.identifier(reading.name()) + " " + reading.type())
-                .collect(Collectors.joining(", ", "CREATE TABLE " + Statement.identifier(tableName) + " (", ")"));
+                .map(reading -> Identifiers.quote(reading.name()) + " " + reading.type())
+                .collect(Collectors.joining(", ", "CREATE TABLE " + Identifiers.quote(tableName) + " (", ")"));
         client.query(statement).close();
         out.println(statement);
         return client.table(tableName);

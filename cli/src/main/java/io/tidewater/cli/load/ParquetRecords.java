@@ -1,7 +1,7 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.query.engine.Statement;
+import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -59,8 +59,7 @@ final class ParquetRecords implements Records {
                 for (int column = 1; column <= columns.getColumnCount(); column++) {
                     names.add(columns.getColumnName(column));
                     types.add(typeOf(columns, column));
-                    texts.add(
-                            asText(columns.getColumnTypeName(column)).formatted(Statement.identifier(names.getLast())));
+                    texts.add(asText(columns.getColumnTypeName(column)).formatted(Identifiers.quote(names.getLast())));
                 }
             }
             rows = select(String.join(", ", texts), "");

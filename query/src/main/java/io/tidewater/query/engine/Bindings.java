@@ -7,6 +7,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -147,8 +148,7 @@ final class Bindings {
                 .formatted(
                         IntStream.range(0, columns.size())
                                 .mapToObj(index -> DuckTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
-                                        + Statement.identifier(
-                                                columns.get(index).name()))
+                                        + Identifiers.quote(columns.get(index).name()))
                                 .collect(joining(", ")),
                         InputFunction.NAME,
                         sources.size() - 1);
@@ -207,9 +207,7 @@ final class Bindings {
     }
 
     private static String names(List<Column> columns) {
-        return columns.stream()
-                .map(column -> Statement.identifier(column.name()))
-                .collect(joining(", "));
+        return columns.stream().map(column -> Identifiers.quote(column.name())).collect(joining(", "));
     }
 
     private static String literal(String text) {

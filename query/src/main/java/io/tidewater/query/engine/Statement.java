@@ -15,9 +15,4 @@ public record Statement(String sql, List<? extends @Nullable Object> parameters,
     public static Statement of(String sql) {
         return new Statement(sql, List.of(), Map.of());
     }
-
-    /** A name as SQL text that can only be read as that name. */
-    public static String identifier(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
-    }
 }

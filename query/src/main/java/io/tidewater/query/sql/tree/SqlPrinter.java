@@ -1,6 +1,6 @@
 package io.tidewater.query.sql.tree;
 
-import io.tidewater.query.engine.Statement;
+import io.tidewater.core.schema.Identifiers;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -369,7 +369,7 @@ public final class SqlPrinter {
     }
 
     private SqlPrinter name(String name) {
-        return text(forDisplay && PLAIN_NAME.matcher(name).matches() ? name : Statement.identifier(name));
+        return text(forDisplay && PLAIN_NAME.matcher(name).matches() ? name : Identifiers.quote(name));
     }
 
     private SqlPrinter text(String text) {

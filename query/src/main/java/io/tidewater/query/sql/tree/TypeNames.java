@@ -2,7 +2,7 @@ package io.tidewater.query.sql.tree;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.query.engine.Statement;
+import io.tidewater.core.schema.Identifiers;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -82,7 +82,7 @@ public final class TypeNames {
         }
         if (lower.equals("struct")) {
             return children.stream()
-                    .map(field -> Statement.identifier(field.path("alias").asText()) + " " + read(field))
+                    .map(field -> Identifiers.quote(field.path("alias").asText()) + " " + read(field))
                     .collect(Collectors.joining(", ", "STRUCT(", ")"));
         }
         if (stored(name).isEmpty() && !COMPUTED.contains(lower)) {

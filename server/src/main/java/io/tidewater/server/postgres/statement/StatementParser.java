@@ -307,8 +307,6 @@ public final class StatementParser {
     }
 
     private static String quoted(List<String> names, String separator) {
-        return names.stream()
-                .map(io.tidewater.query.engine.Statement::identifier)
-                .collect(Collectors.joining(separator));
+        return names.stream().map(io.tidewater.query.engine.Identifiers::quote).collect(Collectors.joining(separator));
     }
 }
