@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.statement;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.server.postgres.statement.Lexeme.Kind;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.ArrayList;
@@ -307,6 +308,6 @@ public final class StatementParser {
     }
 
     private static String quoted(List<String> names, String separator) {
-        return names.stream().map(io.tidewater.query.engine.Identifiers::quote).collect(Collectors.joining(separator));
+        return names.stream().map(Identifiers::quote).collect(Collectors.joining(separator));
     }
 }
