@@ -8,12 +8,14 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderFigures {
     static final long TICK_MILLIS = 100;
     private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
+    private static final long CATALOG_PATIENCE_MILLIS = 500;
 
     private static final class TableState {
         final LagHistory history = new LagHistory();
@@ -40,6 +43,13 @@ final class LeaderFigures {
 
         TableState(int partitionCount) {
             confirmedEpochs = new int[partitionCount];
+        }
+
+        synchronized void confirm(List<LedPartition> led) {
+            int[] epochs = confirmedEpochs.clone();
+            led.forEach(one -> epochs[one.partition()] = Math.max(epochs[one.partition()], one.epoch()));
+            confirmedEpochs = epochs;
+            progressed = true;
         }
     }
 
@@ -92,7 +102,24 @@ final class LeaderFigures {
         });
     }
 
+    /** A leader that has only just begun gets a moment to learn the catalog version, rather than give no durable figure. */
     CompletableFuture<StageProtocol.Figures> all(TableDefinition table, long changeCount, Executor executor) {
+        return read(table, changeCount, executor).thenCompose(figures -> {
+            boolean lacksDurable = figures.stages().stream()
+                    .filter(stage -> stage.stage().equals(Stage.DURABLE))
+                    .flatMapToLong(stage -> Arrays.stream(stage.positions()))
+                    .anyMatch(position -> position == Watermarks.UNPROVEN);
+            if (!lacksDurable || sources.storeKnownDown().getAsBoolean()) {
+                return CompletableFuture.completedFuture(figures);
+            }
+            return learnCatalog(table.id(), stateOf(table), CATALOG_PATIENCE_MILLIS)
+                    .orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .handle((_, _) -> figures)
+                    .thenCompose(_ -> read(table, changeCount, executor));
+        });
+    }
+
+    private CompletableFuture<StageProtocol.Figures> read(TableDefinition table, long changeCount, Executor executor) {
         TableState state = stateOf(table);
         int[] confirmedEpochs = state.confirmedEpochs;
         Map<Stage, DerivedStages.Progress> read = new HashMap<>();
@@ -152,23 +179,22 @@ final class LeaderFigures {
     }
 
     private void confirmCatalog(long tableId, TableState state) {
-        if (state.confirming.getAndSet(true)) {
-            return;
+        if (!state.confirming.getAndSet(true)) {
+            learnCatalog(tableId, state, CATALOG_TIMEOUT_MILLIS).whenComplete((_, _) -> state.confirming.set(false));
         }
-        sources.logs()
+    }
+
+    private CompletableFuture<Void> learnCatalog(long tableId, TableState state, long timeoutMillis) {
+        return sources.logs()
                 .prove(tableId)
                 .thenComposeAsync(led -> led.isEmpty()
                         ? CompletableFuture.completedFuture(null)
                         : sources.catalog()
-                                .pinCurrent(tableId, Deadline.afterMillis(CATALOG_TIMEOUT_MILLIS))
+                                .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
                                 .thenAccept(version -> {
                                     version.close();
-                                    int[] epochs = state.confirmedEpochs.clone();
-                                    led.forEach(partition -> epochs[partition.partition()] = partition.epoch());
-                                    state.confirmedEpochs = epochs;
-                                    state.progressed = true;
-                                }))
-                .whenComplete((_, _) -> state.confirming.set(false));
+                                    state.confirm(led);
+                                }));
     }
 
     private TableState stateOf(TableDefinition table) {
