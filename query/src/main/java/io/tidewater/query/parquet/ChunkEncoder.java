@@ -3,6 +3,9 @@ package io.tidewater.query.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.column.Values;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,7 +138,7 @@ final class ChunkEncoder implements AutoCloseable {
     }
 
     private Encoding chooseEncoding(Values values, int count) {
-        if (Storage.isWhole(values.type) && count > 0) {
+        if (Values.isWhole(values.type) && count > 0) {
             return Encoding.DELTA_BINARY_PACKED;
         }
         return Storage.physical(values.type) != Type.BOOLEAN && dictionary.build(values, present, count)

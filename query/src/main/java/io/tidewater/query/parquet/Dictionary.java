@@ -1,5 +1,6 @@
 package io.tidewater.query.parquet;
 
+import io.tidewater.query.column.Values;
 import java.util.Arrays;
 
 /** Numbers the distinct values of a column chunk, if they are few. It keeps its arrays for the next chunk. */

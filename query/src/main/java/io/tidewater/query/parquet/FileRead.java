@@ -1,5 +1,6 @@
 package io.tidewater.query.parquet;
 
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,8 +28,8 @@ public final class FileRead {
         this.filter = filter;
         this.only = only;
         List<Footer.Group> groups = footer.groups.stream()
-                .filter(group -> filter.mayMatch(
-                        footer, column -> group.chunks.get(column).extent()))
+                .filter(group -> footer.mayMatch(
+                        filter, column -> group.chunks.get(column).extent()))
                 .toList();
         List<Piece> indexes = groups.stream()
                 .filter(group -> group.pages == null)
@@ -55,7 +56,7 @@ public final class FileRead {
 
     /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
     public void run(Runnable check) throws IOException {
-        try (PageDecoder decoder = filter.decoder) {
+        try (PageDecoder decoder = new PageDecoder()) {
             for (PageRun whole : runs) {
                 for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
                     check.run();
@@ -71,7 +72,7 @@ public final class FileRead {
     private void addPages(PageRun group, List<PageRun> found) {
         for (int page = 0; page < group.pages().count(); page++) {
             int number = page;
-            if (filter.mayMatch(group.footer(), column -> group.extentOf(column, number))) {
+            if (group.footer().mayMatch(filter, column -> group.extentOf(column, number))) {
                 found.add(group.withPages(page, page + 1));
             }
         }

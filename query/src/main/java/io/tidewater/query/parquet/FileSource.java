@@ -1,6 +1,7 @@
 package io.tidewater.query.parquet;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.query.column.Bytes;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.EOFException;

@@ -1,6 +1,9 @@
 package io.tidewater.query.parquet;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
@@ -133,7 +137,7 @@ public final class Footer {
         Bytes buffer = new Bytes();
         PageDecoder.verify(file.read(new Piece(0, 4), buffer).readInt() == MAGIC);
         for (Group group : groups) {
-            if (!filter.mayMatch(this, column -> group.chunks.get(column).extent())) {
+            if (!mayMatch(filter, column -> group.chunks.get(column).extent())) {
                 continue;
             }
             readVerified(file, group.indexBytes(), group.indexChecksum, buffer);
@@ -183,6 +187,14 @@ public final class Footer {
     /** About how much heap this takes once every page index has been read. */
     public int weightBytes() {
         return 1_000 + groups.size() * (columns.size() * 700 + 5_000);
+    }
+
+    /** Whether rows whose columns have these extents may meet a filter. A field that the file lacks is all null. */
+    boolean mayMatch(RowFilter filter, IntFunction<Extent> byColumn) {
+        return filter.mayMatch(fieldId -> {
+            int column = indexOf(fieldId);
+            return column < 0 ? Extent.Special.EMPTY : byColumn.apply(column);
+        });
     }
 
     /** The field's place among the file's columns, or -1. */

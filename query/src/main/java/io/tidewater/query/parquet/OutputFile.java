@@ -2,6 +2,8 @@ package io.tidewater.query.parquet;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Extent;
 import io.tidewater.query.parquet.ChunkEncoder.Chunk;
 import io.tidewater.query.parquet.ChunkEncoder.Page;
 import io.tidewater.spi.lake.ColumnBounds;
@@ -145,8 +147,8 @@ final class OutputFile {
                         sizeBytes + chunk.pages().getFirst().offset())
                 .setStatistics(new Statistics()
                         .setNull_count(chunk.nullCount())
-                        .setMin_value(extent.bytes(column.type(), false))
-                        .setMax_value(extent.bytes(column.type(), true)));
+                        .setMin_value(Storage.boundOf(extent, column.type(), false))
+                        .setMax_value(Storage.boundOf(extent, column.type(), true)));
         if (extent instanceof Extent.Strings) {
             metadata.getStatistics().setIs_min_value_exact(false).setIs_max_value_exact(false);
         }
@@ -181,8 +183,8 @@ final class OutputFile {
         for (Page page : chunk.pages()) {
             index.addToNull_pages(page.extent().equals(Extent.Special.EMPTY));
             index.addToNull_counts(page.nullCount());
-            index.addToMin_values(orEmpty(page.extent().bytes(type, false)));
-            index.addToMax_values(orEmpty(page.extent().bytes(type, true)));
+            index.addToMin_values(orEmpty(Storage.boundOf(page.extent(), type, false)));
+            index.addToMax_values(orEmpty(Storage.boundOf(page.extent(), type, true)));
         }
         return index;
     }
@@ -197,6 +199,6 @@ final class OutputFile {
         if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof Extent.Numbers numbers) {
             return BigInteger.valueOf(upper ? numbers.upper() : numbers.lower()).toByteArray();
         }
-        return type.kind() == ColumnType.Kind.UUID ? null : extents[index].bytes(type, upper);
+        return type.kind() == ColumnType.Kind.UUID ? null : Storage.boundOf(extents[index], type, upper);
     }
 }

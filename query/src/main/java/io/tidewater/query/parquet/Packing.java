@@ -1,5 +1,6 @@
 package io.tidewater.query.parquet;
 
+import io.tidewater.query.column.Bytes;
 import java.util.Arrays;
 
 /** Parquet's bit-packed encodings. One thread uses an instance. */

@@ -3,6 +3,8 @@ package io.tidewater.query.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Values;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import org.apache.parquet.format.DataPageHeader;

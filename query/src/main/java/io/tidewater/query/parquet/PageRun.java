@@ -1,5 +1,6 @@
 package io.tidewater.query.parquet;
 
+import io.tidewater.query.column.Extent;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.tidewater.query.parquet;
 
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Values;
 import java.util.Arrays;
 
 /** Parquet's PLAIN encoding, to and from the words of {@link Values}. */

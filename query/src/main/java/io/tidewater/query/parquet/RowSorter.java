@@ -1,5 +1,8 @@
 package io.tidewater.query.parquet;
 
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Values;
+
 /** A stable radix sort of row numbers by one column. It keeps its arrays for the next use. */
 final class RowSorter {
     private static final int MAX_RADIX_BITS = 11;

@@ -1,6 +1,8 @@
 package io.tidewater.query.parquet;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.log.HotBatch;
 import java.io.IOException;
 import java.util.ArrayList;

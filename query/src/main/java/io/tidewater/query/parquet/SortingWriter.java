@@ -3,6 +3,8 @@ package io.tidewater.query.parquet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Values;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.parquet.ChunkEncoder.Chunk;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
 import io.tidewater.spi.lake.ParquetFiles.Written;
@@ -29,7 +31,7 @@ final class SortingWriter implements AutoCloseable {
     private static final long GROUP_BYTES = 32 << 20;
     private static final int PAGE_ROWS = 1 << 12;
     private static final long PAGE_BYTES = 1 << 20;
-    static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
     /** Stand-ins for a day, beyond the range of real ones. */
     private static final long NO_DAY = Integer.MIN_VALUE - 1L;
 

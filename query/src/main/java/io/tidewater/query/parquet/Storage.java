@@ -2,6 +2,7 @@ package io.tidewater.query.parquet;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Extent;
 import java.math.BigInteger;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
@@ -15,6 +16,7 @@ import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.UUIDType;
+import org.jspecify.annotations.Nullable;
 
 /** How each type is stored in Parquet, as Iceberg's specification lays down. */
 final class Storage {
@@ -34,8 +36,9 @@ final class Storage {
         };
     }
 
-    static boolean isWhole(ColumnType type) {
-        return physical(type) == Type.INT32 || physical(type) == Type.INT64;
+    /** One bound in the form of Parquet's statistics, or null if there is none. */
+    static byte @Nullable [] boundOf(Extent extent, ColumnType type, boolean upper) {
+        return extent.bytes(physical(type) == Type.INT32 ? 4 : 8, upper);
     }
 
     /** The length of a fixed-length byte array. A decimal takes the fewest bytes that hold it. */

@@ -3,6 +3,7 @@ package io.tidewater.query.parquet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Extent;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;

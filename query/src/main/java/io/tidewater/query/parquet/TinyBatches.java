@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidewater.query.scan;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
-import io.tidewater.query.parquet.KeyIndex;
-import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.filter.KeyIndex;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;

@@ -5,7 +5,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
-import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import io.tidewater.query.scan.ScanProtocol.Task;
 import io.tidewater.spi.cluster.Assignment;

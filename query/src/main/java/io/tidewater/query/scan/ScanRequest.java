@@ -4,7 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Statement;
-import io.tidewater.query.parquet.Rollup;
+import io.tidewater.query.rollup.Rollup;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package io.tidewater.query.stage;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
-import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.filter.RowFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

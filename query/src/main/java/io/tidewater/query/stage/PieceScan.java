@@ -10,7 +10,7 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.engine.Results;
-import io.tidewater.query.parquet.RowFilter;
+import io.tidewater.query.filter.RowFilter;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

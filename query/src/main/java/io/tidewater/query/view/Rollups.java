@@ -1,8 +1,8 @@
 package io.tidewater.query.view;
 
 import io.tidewater.core.schema.Column;
-import io.tidewater.query.parquet.Rollup;
-import io.tidewater.query.parquet.SortedRollup;
+import io.tidewater.query.rollup.Rollup;
+import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.Relation;

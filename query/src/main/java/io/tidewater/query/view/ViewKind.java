@@ -7,7 +7,7 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Statement;
-import io.tidewater.query.parquet.SortedRollup;
+import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.sql.tree.Parser;

@@ -8,7 +8,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
-import io.tidewater.query.parquet.SortedRollup;
+import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.extension.Views;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.stage.Concatenation;

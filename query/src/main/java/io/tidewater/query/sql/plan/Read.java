@@ -3,7 +3,7 @@ package io.tidewater.query.sql.plan;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Results;
-import io.tidewater.query.parquet.Rollup;
+import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.sql.plan.Conditions.Condition;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.spi.table.IndexDefinition;

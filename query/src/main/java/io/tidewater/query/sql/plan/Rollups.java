@@ -2,7 +2,7 @@ package io.tidewater.query.sql.plan;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.query.parquet.Rollup;
+import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.sql.tree.Expr;
 import java.util.List;
 import java.util.Locale;

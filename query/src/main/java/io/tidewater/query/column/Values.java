@@ -1,4 +1,4 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.column;
 
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
@@ -17,18 +17,18 @@ import java.util.List;
  * <p>A value of up to 8 bytes is its bits, sign-extended. A longer one is an offset and a length in {@link #heap}, where
  * 16-byte values are big-endian, as in Parquet. A null is 0.
  */
-final class Values {
+public final class Values {
     /** An odd multiplier that spreads nearby numbers over the high bits. */
-    static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    public static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    final Bytes heap = new Bytes();
-    ColumnType type = ColumnType.BIGINT;
-    long[] words = new long[0];
+    public final Bytes heap = new Bytes();
+    public ColumnType type = ColumnType.BIGINT;
+    public long[] words = new long[0];
     /** All false unless {@link #hasNulls}. */
-    boolean[] nulls = new boolean[0];
+    public boolean[] nulls = new boolean[0];
 
-    boolean hasNulls;
-    int size;
+    public boolean hasNulls;
+    public int size;
     private final boolean mayNarrow;
     private int lastIndex;
     private int[] ints = new int[0];
@@ -38,35 +38,44 @@ final class Values {
      * @param mayNarrow whether stored values may be of a wider type. An old cut is read under its own schema, and its rows
      *     fit that even after compaction has widened them
      */
-    Values(boolean mayNarrow) {
+    public Values(boolean mayNarrow) {
         this.mayNarrow = mayNarrow;
     }
 
-    static boolean isBinary(ColumnType type) {
+    public static boolean isBinary(ColumnType type) {
         return type.widthBytes() == 0 || type.widthBytes() == 16;
     }
 
-    static long span(int offset, int length) {
+    /** Whether values are whole numbers that fit a word: integers, dates, times and decimals of up to 18 digits. */
+    public static boolean isWhole(ColumnType type) {
+        return switch (type.kind()) {
+            case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
+            case DECIMAL -> type.precision() <= 18;
+            case BOOLEAN, REAL, DOUBLE, TEXT, BLOB, UUID -> false;
+        };
+    }
+
+    public static long span(int offset, int length) {
         return (long) offset << 32 | length;
     }
 
-    static int offsetOf(long span) {
+    public static int offsetOf(long span) {
         return (int) (span >>> 32);
     }
 
-    static int lengthOf(long span) {
+    public static int lengthOf(long span) {
         return (int) span;
     }
 
-    static IllegalStateException mismatch(ColumnType stored, ColumnType wanted) {
+    public static IllegalStateException mismatch(ColumnType stored, ColumnType wanted) {
         return new IllegalStateException("Stored rows have %s where %s is wanted".formatted(stored, wanted));
     }
 
-    byte[] bytesOf(long span) {
+    public byte[] bytesOf(long span) {
         return Arrays.copyOfRange(heap.array, offsetOf(span), offsetOf(span) + lengthOf(span));
     }
 
-    int compareSpans(long left, long right) {
+    public int compareSpans(long left, long right) {
         return Arrays.compareUnsigned(
                 heap.array,
                 offsetOf(left),
@@ -76,12 +85,12 @@ final class Values {
                 offsetOf(right) + lengthOf(right));
     }
 
-    long hashOf(long span) {
+    public long hashOf(long span) {
         return hashOf(heap.array, offsetOf(span), lengthOf(span));
     }
 
     /** The array must have eight bytes to spare. */
-    static long hashOf(byte[] bytes, int offset, int length) {
+    public static long hashOf(byte[] bytes, int offset, int length) {
         long hash = length;
         for (int done = 0; done < length; done += 8) {
             long word = (long) Bytes.LONG.get(bytes, offset + done) << (8 * Math.max(0, 8 - (length - done)));
@@ -91,7 +100,7 @@ final class Values {
         return hash;
     }
 
-    Values reset(ColumnType newType) {
+    public Values reset(ColumnType newType) {
         if (hasNulls) {
             Arrays.fill(nulls, 0, size, false);
         }
@@ -103,7 +112,7 @@ final class Values {
     }
 
     /** Adds rows whose words the caller fills in, and returns the first. */
-    int grow(int count) {
+    public int grow(int count) {
         if (size + count > words.length) {
             words = Arrays.copyOf(words, Math.max(size + count, words.length + words.length / 2));
             nulls = Arrays.copyOf(nulls, words.length);
@@ -113,25 +122,25 @@ final class Values {
     }
 
     /** Makes room without adding rows. */
-    void reserve(int count) {
+    public void reserve(int count) {
         size = grow(count);
     }
 
-    void addNulls(int count) {
+    public void addNulls(int count) {
         int first = grow(count);
         Arrays.fill(words, first, size, 0);
         Arrays.fill(nulls, first, size, true);
         hasNulls = true;
     }
 
-    void addAll(int fieldId, List<HotBatch> batches) {
+    public void addAll(int fieldId, List<HotBatch> batches) {
         for (HotBatch rows : batches) {
             add(fieldId, rows);
         }
     }
 
     /** Adds the field's values in some hot rows. */
-    void add(int fieldId, HotBatch rows) {
+    public void add(int fieldId, HotBatch rows) {
         if (fieldId == Column.PARTITION.fieldId()) {
             int first = grow(rows.rowCount());
             Arrays.fill(words, first, size, rows.partition());
@@ -145,7 +154,7 @@ final class Values {
         }
     }
 
-    void add(int fieldId, ColumnBatch batch, int from, int count) {
+    public void add(int fieldId, ColumnBatch batch, int from, int count) {
         // Neighbouring batches nearly always have the same columns.
         boolean same = lastIndex >= 0 && lastIndex < batch.columnCount() && batch.fieldId(lastIndex) == fieldId;
         int index = same ? lastIndex : batch.indexOf(fieldId);
@@ -157,7 +166,7 @@ final class Values {
         }
     }
 
-    void add(ColumnVector source, int from, int count) {
+    public void add(ColumnVector source, int from, int count) {
         int first = grow(count);
         int width = source.type().widthBytes();
         long offset = source.valuesOffset() + (long) (width == 0 ? 4 : width) * from;
@@ -224,11 +233,11 @@ final class Values {
     }
 
     /** Converts the rows from {@code first} on, which were added in the form of another schema version's type. */
-    void convert(ColumnType stored, int first) {
+    public void convert(ColumnType stored, int first) {
         if (!stored.fitsIn(type) && !(mayNarrow && type.fitsIn(stored))) {
             throw mismatch(stored, type);
         }
-        if (stored.widthBytes() == type.widthBytes() || (Storage.isWhole(stored) && Storage.isWhole(type))) {
+        if (stored.widthBytes() == type.widthBytes() || (isWhole(stored) && isWhole(type))) {
             return;
         }
         for (int row = first; row < size; row++) {
@@ -255,7 +264,7 @@ final class Values {
     }
 
     /** Copies the rows {@code rows[0..count)} to a column of the same type. */
-    void copyTo(ColumnBuilder out, int[] rows, int count) {
+    public void copyTo(ColumnBuilder out, int[] rows, int count) {
         int width = type.widthBytes();
         if (!hasNulls && (width == 4 || width == 8)) {
             picked = picked.length < count ? new long[count] : picked;
@@ -287,7 +296,7 @@ final class Values {
      * Adds values that are not null to a column: a word for each, or for 16 bytes the lower and then the upper. Batches are
      * little-endian, as is every machine for which DuckDB is built.
      */
-    static void writeWords(long[] words, int count, ColumnBuilder out) {
+    public static void writeWords(long[] words, int count, ColumnBuilder out) {
         if (out.column().type().widthBytes() == 4) {
             int[] narrow = new int[count];
             for (int index = 0; index < count; index++) {

@@ -1,18 +1,17 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.column;
 
-import static io.tidewater.query.parquet.Extent.Special.EMPTY;
-import static io.tidewater.query.parquet.Extent.Special.UNKNOWN;
+import static io.tidewater.query.column.Extent.Special.EMPTY;
+import static io.tidewater.query.column.Extent.Special.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.schema.ColumnType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Inclusive bounds on the values, nulls aside, of a page, a chunk, a file or a block of hot rows. */
-sealed interface Extent {
+public sealed interface Extent {
     /** Bounds on text are cut to this length. */
     int MAX_TEXT_BYTES = 64;
 
@@ -34,7 +33,7 @@ sealed interface Extent {
         }
         long least = words[from];
         long greatest = least;
-        if (Storage.isWhole(column.type)) {
+        if (Values.isWhole(column.type)) {
             for (int index = from; index < to; index++) {
                 least = Math.min(least, words[index]);
                 greatest = Math.max(greatest, words[index]);
@@ -52,12 +51,12 @@ sealed interface Extent {
         return upper == null ? UNKNOWN : new Strings(prefix(column.bytesOf(least)), upper);
     }
 
-    /** From Parquet's statistics. */
+    /** From bounds that are stored as bytes, with numbers little-endian. */
     static Extent parse(ColumnType type, byte @Nullable [] lower, byte @Nullable [] upper) {
         if (lower == null || upper == null) {
             return UNKNOWN;
         }
-        if (Storage.isWhole(type)) {
+        if (Values.isWhole(type)) {
             return new Numbers(number(lower), number(upper));
         }
         return type.kind() == ColumnType.Kind.TEXT || type.kind() == ColumnType.Kind.UUID
@@ -88,8 +87,8 @@ sealed interface Extent {
         return Boolean.compare(other instanceof Special, this instanceof Special);
     }
 
-    /** One bound in the form of Parquet's statistics, or null if there is none. */
-    default byte @Nullable [] bytes(ColumnType type, boolean upper) {
+    /** One bound as {@link #parse} takes it, or null if there is none. A number is stored in {@code numberBytes}. */
+    default byte @Nullable [] bytes(int numberBytes, boolean upper) {
         return switch (this) {
             case Special _ -> null;
             case Strings strings -> upper ? strings.upper() : strings.lower();
@@ -99,7 +98,7 @@ sealed interface Extent {
                                 .order(ByteOrder.LITTLE_ENDIAN)
                                 .putLong(upper ? numbers.upper() : numbers.lower())
                                 .array(),
-                        Storage.physical(type) == Type.INT32 ? 4 : 8);
+                        numberBytes);
         };
     }
 

@@ -1,12 +1,15 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.query.column.Columns;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.column.Values;
 import java.util.Arrays;
 import java.util.List;
 
 /** The running state of a {@link Rollup} whose groups are found by hashing, a column at a time. One thread uses it. */
-final class Groups {
+public final class Groups {
     /** Beyond this the tables leave the cache, and partial rows may as well be merged by whoever gets them. */
     private static final int MAX_GROUPS = 1 << 17;
     /** Each half of a sum has 31 spare bits. */
@@ -20,13 +23,13 @@ final class Groups {
 
     private long rowCount;
 
-    Groups(Rollup rollup) {
+    public Groups(Rollup rollup) {
         this.rollup = rollup;
         levels = rollup.keys().stream().map(_ -> new Level()).toList();
         measures = new Measures(rollup.measures());
     }
 
-    <E extends Exception> void add(RowFilter.Columns<E> columns, int[] rows, int count) throws E {
+    public <E extends Exception> void add(Columns<E> columns, int[] rows, int count) throws E {
         groupOf = groupOf.length < count ? new int[rows.length] : groupOf;
         Arrays.fill(groupOf, 0, count, 0);
         for (int key = 0; key < levels.size(); key++) {
@@ -40,12 +43,12 @@ final class Groups {
         measures.add(columns, rows, groupOf, count, size());
     }
 
-    boolean isFull() {
+    public boolean isFull() {
         return size() >= MAX_GROUPS || rowCount >= MAX_ROWS;
     }
 
     /** Adds a row for each group, running {@code afterRows} now and then, and starts afresh. */
-    void drainTo(BatchBuilder out, Runnable afterRows) {
+    public void drainTo(BatchBuilder out, Runnable afterRows) {
         for (int from = 0; from < size(); from += Measures.MAX_TAKEN) {
             int to = Math.min(size(), from + Measures.MAX_TAKEN);
             for (int group = from; group < to; group++) {
@@ -60,7 +63,7 @@ final class Groups {
         rowCount = 0;
     }
 
-    int size() {
+    public int size() {
         return levels.isEmpty() ? Long.signum(rowCount) : levels.getLast().size;
     }
 

@@ -1,14 +1,15 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * A GROUP BY plain enough to be computed straight from batches and pages, several times faster than DuckDB can. Its partial
- * rows have the keys and then the measures. A {@link RowFilter} may give a group in more than one, and a {@link SortedRollup} does not.
+ * rows have the keys and then the measures. {@link Groups} may give a group in more than one, and a {@link SortedRollup} does not.
  */
 public record Rollup(List<Key> keys, List<Measure> measures) {
     /**
@@ -53,14 +54,14 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
 
     /** Keys, MIN and MAX need whole numbers, short decimals, dates or timestamps. SUM also takes floating point. */
     public boolean isSupported() {
-        return keys.stream().allMatch(key -> Storage.isWhole(key.column().type()))
+        return keys.stream().allMatch(key -> Values.isWhole(key.column().type()))
                 && measures.stream()
                         .allMatch(measure -> measure.function() == Function.COUNT
-                                || Storage.isWhole(measure.column().type())
+                                || Values.isWhole(measure.column().type())
                                 || (measure.function() == Function.SUM && measure.isFloating()));
     }
 
-    List<Column> columnsRead() {
+    public List<Column> columnsRead() {
         return Stream.concat(
                         keys.stream().map(Key::column),
                         measures.stream()

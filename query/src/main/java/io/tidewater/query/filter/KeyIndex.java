@@ -1,7 +1,8 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.filter;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

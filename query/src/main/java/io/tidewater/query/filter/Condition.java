@@ -1,9 +1,11 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.filter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -37,7 +39,7 @@ sealed interface Condition {
                 ? List.of(all.getFirst())
                 : filter.anyOf();
         ColumnType type = column.type();
-        if (Storage.isWhole(type)
+        if (Values.isWhole(type)
                 && type.kind() != ColumnType.Kind.DECIMAL
                 && all.stream().allMatch(Long.class::isInstance)) {
             return new OnNumbers(

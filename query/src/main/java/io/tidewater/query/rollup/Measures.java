@@ -1,7 +1,10 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.query.column.Bytes;
+import io.tidewater.query.column.Columns;
+import io.tidewater.query.column.Values;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,8 +22,7 @@ final class Measures {
     }
 
     /** Adds {@code rows[index]} to {@code groupOf[index]}, for each index below {@code count}. */
-    <E extends Exception> void add(RowFilter.Columns<E> columns, int[] rows, int[] groupOf, int count, int groupCount)
-            throws E {
+    <E extends Exception> void add(Columns<E> columns, int[] rows, int[] groupOf, int count, int groupCount) throws E {
         rowCounts = rowCounts.length < groupCount ? Arrays.copyOf(rowCounts, 2 * groupCount) : rowCounts;
         for (int index = 0; index < count; index++) {
             rowCounts[groupOf[index]]++;

@@ -1,9 +1,10 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,16 +1,22 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.filter;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Columns;
+import io.tidewater.query.column.Extent;
+import io.tidewater.query.column.Values;
+import io.tidewater.query.rollup.Groups;
+import io.tidewater.query.rollup.Rollup;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -25,40 +31,13 @@ public final class RowFilter {
     private static final int STEP_ROWS = 2048;
     private static final int FEW_GROUPS = 1024;
 
-    /** Rows whose columns can be loaded one at a time. */
-    interface Rows<E extends Exception> {
-        void load(int fieldId, Values into) throws E;
-    }
-
     /** A set of positions. */
     public interface Positions {
         boolean contains(int partition, long position);
     }
 
-    /** Some rows, with the column that was loaded last at hand. */
-    static final class Columns<E extends Exception> {
-        private final Rows<E> rows;
-        private final Values values;
-        private int loadedFieldId = -1;
-
-        Columns(Rows<E> rows, Values values) {
-            this.rows = rows;
-            this.values = values;
-        }
-
-        Values load(Column column) throws E {
-            if (loadedFieldId != column.fieldId() || !values.type.equals(column.type())) {
-                rows.load(column.fieldId(), values.reset(column.type()));
-                loadedFieldId = column.fieldId();
-            }
-            return values;
-        }
-    }
-
     /** Those that name values come first, since they leave the fewest rows. */
-    final List<Condition> conditions = new ArrayList<>();
-
-    final PageDecoder decoder = new PageDecoder();
+    private final List<Condition> conditions = new ArrayList<>();
 
     private final Consumer<ColumnBatch> batches;
     private final Values values = new Values(true);
@@ -97,7 +76,7 @@ public final class RowFilter {
     /** The least value of a time column that is not below a retention floor. */
     public static long floorOf(ColumnType time, long micros) {
         return time.kind() == ColumnType.Kind.DATE && micros != Cut.NO_FLOOR
-                ? Math.ceilDiv(micros, SortingWriter.MICROS_PER_DAY)
+                ? Math.ceilDiv(micros, TimeUnit.DAYS.toMicros(1))
                 : micros;
     }
 
@@ -112,11 +91,10 @@ public final class RowFilter {
         return hashesOf(fieldId).length > 0;
     }
 
-    /** Whether rows of a file, whose columns have these extents, may meet the filters. */
-    boolean mayMatch(Footer footer, IntFunction<Extent> extents) {
+    /** Whether rows may meet the filters, given the extent of each field ID. */
+    public boolean mayMatch(IntFunction<Extent> extents) {
         for (Condition condition : conditions) {
-            int column = footer.indexOf(condition.column().fieldId());
-            if (column < 0 || !condition.overlaps(extents.apply(column))) {
+            if (!condition.overlaps(extents.apply(condition.column().fieldId()))) {
                 return false;
             }
         }
@@ -214,7 +192,8 @@ public final class RowFilter {
                 new Columns<>((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), values), rows, count);
     }
 
-    <E extends Exception> void add(int rowCount, Rows<E> rows, @Nullable Positions only) throws E {
+    /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
+    public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
         if (selected.length < rowCount) {
             selected = new int[rowCount];
         }

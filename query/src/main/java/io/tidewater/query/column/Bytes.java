@@ -1,4 +1,4 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.column;
 
 import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
@@ -11,16 +11,16 @@ import java.util.zip.CRC32;
  * A growing buffer with one cursor, for writing or reading. Eight spare bytes follow whatever has been reserved, so loops
  * can load and store whole words at any offset.
  */
-final class Bytes extends OutputStream {
-    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    static final VarHandle BIG_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+public final class Bytes extends OutputStream {
+    public static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    public static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    public static final VarHandle BIG_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-    byte[] array = new byte[64];
-    int at;
+    public byte[] array = new byte[64];
+    public int at;
 
     /** Makes room for this many bytes after the cursor. */
-    void reserve(int count) {
+    public void reserve(int count) {
         int needed = Math.addExact(at, count + Long.BYTES);
         if (needed > array.length) {
             array = Arrays.copyOf(array, Math.max(needed, array.length + array.length / 2));
@@ -40,13 +40,13 @@ final class Bytes extends OutputStream {
         at += length;
     }
 
-    void writeInt(int value) {
+    public void writeInt(int value) {
         reserve(4);
         INT.set(array, at, value);
         at += 4;
     }
 
-    void writeVarint(long value) {
+    public void writeVarint(long value) {
         reserve(10);
         long rest = value;
         for (; rest >>> 7 != 0; rest >>>= 7) {
@@ -55,23 +55,23 @@ final class Bytes extends OutputStream {
         array[at++] = (byte) rest;
     }
 
-    void writeSignedVarint(long value) {
+    public void writeSignedVarint(long value) {
         writeVarint(value << 1 ^ value >> 63);
     }
 
     /** The CRC-32 of some bytes, as Parquet's page headers have it. */
-    static int checksum(byte[] bytes, int offset, int length) {
+    public static int checksum(byte[] bytes, int offset, int length) {
         CRC32 crc = new CRC32();
         crc.update(bytes, offset, length);
         return (int) crc.getValue();
     }
 
-    int readInt() {
+    public int readInt() {
         at += 4;
         return (int) INT.get(array, at - 4);
     }
 
-    long readVarint() {
+    public long readVarint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = array[at++];
@@ -82,7 +82,7 @@ final class Bytes extends OutputStream {
         }
     }
 
-    long readSignedVarint() {
+    public long readSignedVarint() {
         long zigzag = readVarint();
         return zigzag >>> 1 ^ -(zigzag & 1);
     }

@@ -1,5 +1,6 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
+import io.tidewater.query.column.Values;
 import java.util.Arrays;
 
 /**

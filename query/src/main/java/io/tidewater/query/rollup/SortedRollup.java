@@ -1,9 +1,11 @@
-package io.tidewater.query.parquet;
+package io.tidewater.query.rollup;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Columns;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
@@ -69,7 +71,7 @@ public final class SortedRollup {
                 result);
     }
 
-    private boolean run(RowFilter.Rows<RuntimeException> rows, long rowCount, Consumer<ColumnBatch> result) {
+    private boolean run(Columns.Loader<RuntimeException> rows, long rowCount, Consumer<ColumnBatch> result) {
         if (rowCount > MAX_ROWS) {
             return false;
         }
@@ -93,7 +95,7 @@ public final class SortedRollup {
         private final Measures measures = new Measures(rollup.measures());
         private int[] everyRow = new int[0];
 
-        boolean group(RowFilter.Rows<RuntimeException> rows, int rowCount) {
+        boolean group(Columns.Loader<RuntimeException> rows, int rowCount) {
             for (int key = 0; key < keys.size(); key++) {
                 Column column = rollup.keys().get(key).column();
                 rows.load(column.fieldId(), keys.get(key).reset(column.type()));
@@ -134,13 +136,13 @@ public final class SortedRollup {
             return true;
         }
 
-        boolean measure(RowFilter.Rows<RuntimeException> rows, int rowCount) {
+        boolean measure(Columns.Loader<RuntimeException> rows, int rowCount) {
             groups.sort();
             if (everyRow.length < rowCount) {
                 everyRow = new int[rowCount + rowCount / 4];
                 Arrays.setAll(everyRow, row -> row);
             }
-            measures.add(new RowFilter.Columns<>(rows, measured), everyRow, groups.ofRows(), rowCount, groups.count());
+            measures.add(new Columns<>(rows, measured), everyRow, groups.ofRows(), rowCount, groups.count());
             return !measures.mayHaveOverflowed();
         }
 
