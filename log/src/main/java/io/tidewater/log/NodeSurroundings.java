@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The real clock, sockets, controller and catalog. */
 final class NodeSurroundings implements Surroundings {
     /** Pings have a connection apart from the rows, so that a busy stream does not look like silence. */
-    static final Method<Envelope, Empty> PING = method(200, "log ping", Method.Lane.CONTROL);
+    static final Method<Envelope, Empty> PING = method(200, "log ping", Method.Lane.PING);
 
     static final Method<Envelope, Empty> STREAM = method(201, "log stream", Method.Lane.LOG);
 

@@ -18,11 +18,11 @@ public final class ControlProtocol {
 
     /** From the leader to every node: news, heartbeat and probe in one. */
     public static final Method<Sync, Report> SYNC =
-            Method.of(102, "sync", Method.Lane.CONTROL, Sync.class, Report.class);
+            Method.of(102, "sync", Method.Lane.CONTROLLER, Sync.class, Report.class);
 
     /** From a node to the leader: it has something to report, so sync it now. */
     public static final Method<Empty, Empty> NUDGE =
-            Method.of(103, "nudge", Method.Lane.CONTROL, Empty.class, Empty.class);
+            Method.of(103, "nudge", Method.Lane.CONTROLLER, Empty.class, Empty.class);
 
     /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
     public record Registration(Member member, long logIncarnation) {}

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeersRpc implements RaftServerRpc {
     static final Method<Envelope, Envelope> RAFT =
-            Method.of(110, "raft", Method.Lane.CONTROL, Envelope.class, Envelope.class);
+            Method.of(110, "raft", Method.Lane.CONTROLLER, Envelope.class, Envelope.class);
 
     private static final long CALL_MILLIS = 1_000;
     private static final long SNAPSHOT_CALL_MILLIS = 10_000;

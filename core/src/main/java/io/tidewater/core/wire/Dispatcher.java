@@ -135,7 +135,15 @@ public final class Dispatcher<C> {
                 }
                 caller = admitted;
                 decoder.allowFullSize();
+                if (fromNode && hello.heartbeats()) {
+                    Network.moveToHeartbeats(context.channel(), () -> welcome(context));
+                    return;
+                }
             }
+            welcome(context);
+        }
+
+        private void welcome(ChannelHandlerContext context) {
             context.writeAndFlush(
                     Frames.encode(context.alloc(), Frames.ANSWER, 0, 0, Hello.METHOD.response(), Empty.VALUE));
         }

@@ -7,21 +7,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeId the caller, if it is a node
  * @param secret a node's cluster secret or a client's API key
+ * @param heartbeats whether a node will use the connection for a lane that carries them
  */
 public record Hello(
         int protocolVersion,
         @Nullable String nodeId,
-        @Nullable String secret) {
+        @Nullable String secret,
+        boolean heartbeats) {
     public static final int PROTOCOL_VERSION = 1;
 
     static final Method<Hello, Empty> METHOD = Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class);
 
     public static Hello ofClient(@Nullable String key) {
-        return new Hello(PROTOCOL_VERSION, null, key);
+        return new Hello(PROTOCOL_VERSION, null, key, false);
     }
 
     public static Hello ofNode(String nodeId, @Nullable String secret) {
-        return new Hello(PROTOCOL_VERSION, nodeId, secret);
+        return new Hello(PROTOCOL_VERSION, nodeId, secret, false);
+    }
+
+    public Hello forHeartbeats() {
+        return new Hello(protocolVersion, nodeId, secret, true);
     }
 
     @Override

@@ -12,7 +12,16 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
     public enum Lane {
         CONTROL,
         LOG,
-        BULK
+        BULK,
+        /** The log's pings. */
+        PING,
+        /** The controller's heartbeats and Raft. */
+        CONTROLLER;
+
+        /** Silence on these lanes starts failovers, so at both ends they have threads that serve nothing else. */
+        public boolean carriesHeartbeats() {
+            return this == PING || this == CONTROLLER;
+        }
     }
 
     public static <Q, R> Method<Q, R> of(int id, String name, Lane lane, Class<Q> request, Class<R> response) {

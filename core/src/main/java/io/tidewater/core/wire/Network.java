@@ -17,6 +17,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,9 +32,15 @@ import org.jspecify.annotations.Nullable;
 public final class Network implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
+    private static final AttributeKey<Network> LISTENER = AttributeKey.valueOf(Network.class, "listener");
+
+    private final String name;
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
     private final @Nullable SslContext tls;
+
+    /** Guarded by this. */
+    private @Nullable Network heartbeats;
 
     public Network(String name, int threads) {
         this(name, threads, null);
@@ -45,6 +52,7 @@ public final class Network implements AutoCloseable {
     }
 
     private Network(String name, int threads, @Nullable SslContext tls, boolean paced) {
+        this.name = name;
         this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -71,6 +79,25 @@ public final class Network implements AutoCloseable {
         return loops;
     }
 
+    /** One more thread, for heartbeats alone. It sleeps nearly always, so even a machine with no idle CPU runs it promptly. */
+    public synchronized Network forHeartbeats() {
+        if (heartbeats == null) {
+            heartbeats = new Network("beats-" + name, 1, tls);
+        }
+        return heartbeats;
+    }
+
+    /** Moves an accepted connection to the heartbeats' thread, and goes on there. The caller must be waiting in silence. */
+    static void moveToHeartbeats(Channel channel, Runnable next) {
+        EventLoopGroup target = channel.attr(LISTENER).get().forHeartbeats().loops;
+        channel.deregister()
+                .addListener(_ -> target.register(channel).addListener(registered -> {
+                    if (registered.isSuccess()) {
+                        next.run();
+                    }
+                }));
+    }
+
     /** Listens, and gives each new connection to {@code setUp}. */
     public Channel listen(InetSocketAddress address, Consumer<Channel> setUp) {
         ChannelFuture bound = new ServerBootstrap()
@@ -79,6 +106,7 @@ public final class Network implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, 16_384)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childAttr(LISTENER, this)
                 .childHandler(initializer(setUp))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -116,6 +144,11 @@ public final class Network implements AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (this) {
+            if (heartbeats != null) {
+                heartbeats.close();
+            }
+        }
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2_000);
     }
 }

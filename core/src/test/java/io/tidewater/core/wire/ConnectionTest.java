@@ -73,6 +73,22 @@ class ConnectionTest {
     }
 
     @Test
+    void heartbeatsPassWhileEveryOtherThreadIsBusy() {
+        Connection connection = new Connection(
+                network.forHeartbeats(), address, Hello.ofNode("n1", "key").forHeartbeats());
+        connection.call(FOR_NODES, new Text("first"), 60_000).join();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        network.loops().forEach(loop -> loop.execute(released::join));
+
+        try {
+            assertThat(connection.call(FOR_NODES, new Text("beat"), 10_000).join())
+                    .isEqualTo(new Text("beat"));
+        } finally {
+            released.complete(null);
+        }
+    }
+
+    @Test
     void aFailureSaysWhetherTheRequestCanHaveArrived() {
         Problem refused =
                 problemOf(new Connection(network, address, Hello.ofClient("other")).call(ECHO, new Text("x"), 60_000));

@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +95,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     public void locate(String nodeId, String address) {
         String previous = addresses.put(nodeId, address);
         if (previous != null && !previous.equals(address)) {
-            reconnect(nodeId);
+            hangUp(nodeId, _ -> true);
         }
     }
 
@@ -110,12 +111,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
 
     @Override
     public void reconnect(String nodeId) {
-        for (Method.Lane lane : Method.Lane.values()) {
-            Dialled dialled = lines.remove(new Line(nodeId, lane));
-            if (dialled != null) {
-                dialled.connection().close();
-            }
-        }
+        // A node that is only busy would be slow to accept a new connection, and the controller would take it for down.
+        hangUp(nodeId, lane -> lane != Method.Lane.CONTROLLER);
     }
 
     @Override
@@ -123,7 +120,16 @@ public final class SocketPeers implements Peers, AutoCloseable {
         disconnectListeners.clear();
         List<String> nodes = List.copyOf(addresses.keySet());
         addresses.clear();
-        nodes.forEach(this::reconnect);
+        nodes.forEach(nodeId -> hangUp(nodeId, _ -> true));
+    }
+
+    private void hangUp(String nodeId, Predicate<Method.Lane> which) {
+        for (Method.Lane lane : Method.Lane.values()) {
+            Dialled dialled = which.test(lane) ? lines.remove(new Line(nodeId, lane)) : null;
+            if (dialled != null) {
+                dialled.connection().close();
+            }
+        }
     }
 
     /** A wrong secret or certificate would otherwise look like a node that is down. Redials repeat it, so it is said once. */
@@ -148,7 +154,11 @@ public final class SocketPeers implements Peers, AutoCloseable {
         if (address == null || (last != null && System.nanoTime() - last.atNanos() < REDIAL_NANOS)) {
             return null;
         }
-        Dialled fresh = new Dialled(new Connection(network, Network.parseAddress(address), hello), System.nanoTime());
+        boolean beats = line.lane().carriesHeartbeats();
+        Network threads = beats ? network.forHeartbeats() : network;
+        Connection connection =
+                new Connection(threads, Network.parseAddress(address), beats ? hello.forHeartbeats() : hello);
+        Dialled fresh = new Dialled(connection, System.nanoTime());
         lines.put(line, fresh);
         fresh.connection()
                 .whenClosed()
@@ -159,7 +169,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
                                 disconnectListeners.forEach(listener -> listener.accept(line.nodeId()));
                             }
                         },
-                        network.loops());
+                        threads.loops());
         return fresh.connection();
     }
 }
