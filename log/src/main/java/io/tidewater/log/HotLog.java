@@ -32,8 +32,13 @@ final class HotLog implements HotTier, SealSource {
 
     @Override
     public HotRows pin(long tableId, PositionRanges wanted) {
+        return pin(tableId, wanted, Long.MAX_VALUE);
+    }
+
+    @Override
+    public HotRows pin(long tableId, PositionRanges wanted, long enoughBytes) {
         try {
-            return node.reader().pin(tableId, wanted);
+            return node.reader().pin(tableId, wanted, enoughBytes);
         } catch (IllegalStateException | InternalError e) {
             throw unreadable(e);
         }

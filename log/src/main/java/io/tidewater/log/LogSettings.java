@@ -38,8 +38,8 @@ final class LogSettings {
 
     private static final long MIN_BUDGET_BYTES = 1 << 20;
 
-    /** At 20 to 30 bytes for each record, the index then takes at most about a tenth of the node's memory. */
-    private static final int MEMORY_BYTES_PER_RECORD = 256;
+    /** The indexes then take at most about a twentieth of the node's memory. */
+    private static final int MEMORY_BYTES_PER_RECORD = 4;
 
     private static final int MEMORY_BYTES_PER_PRODUCER = 8 << 10;
 

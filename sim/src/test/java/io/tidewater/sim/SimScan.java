@@ -84,7 +84,7 @@ final class SimScan {
                         .ask(
                                 node,
                                 log -> {
-                                    try (HotRows hot = log.reader().pin(TABLE, ranges)) {
+                                    try (HotRows hot = log.reader().pin(TABLE, ranges, Long.MAX_VALUE)) {
                                         return new HotPart(hot.covered(), lake.rowsOf(hot));
                                     }
                                 },

@@ -4,7 +4,7 @@ package io.tidewater.log.protocol;
  * The sizes that a node's log works within.
  *
  * @param backlogBytes for records that are not durable yet, as leader or follower
- * @param backlogRecords for the same, since each takes 20 to 30 bytes of heap
+ * @param backlogRecords for the same, since even a stored page of the index takes some heap
  * @param producers that the node's replicas remember in all, at up to 1 KB of heap each
  * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
  * @param windowBytes of durable records that are kept for queries and for followers that lag
@@ -23,4 +23,9 @@ public record Limits(
         int segmentBytes,
         int unmergedFiles,
         int messageBytes,
-        long rolloverIndex) {}
+        long rolloverIndex) {
+    /** This many records are indexed on the heap, at 20 bytes each, and the rest at a hundredth of that. */
+    long heapRecords() {
+        return backlogRecords / 1024;
+    }
+}

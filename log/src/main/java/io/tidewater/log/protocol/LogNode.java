@@ -65,7 +65,7 @@ public final class LogNode {
             RandomGenerator random,
             Metrics metrics) {
         Wal wal = new Wal(disk, limits.segmentBytes(), random);
-        Backlog backlog = new Backlog();
+        Backlog backlog = new Backlog(limits.heapRecords());
         local = new Local(
                 nodeId, runId, limits, world, random, wal, backlog, new FairShares(backlog, limits.backlogBytes()));
         reader = new HotReader(wal);

@@ -2,6 +2,9 @@ package io.tidewater.log.replica;
 
 /** Totals over all of a node's replicas, as leader or follower. Owned by the log's thread. */
 public final class Backlog {
+    /** In a backlog of more records than this, indexes keep their new pages in the shared log. */
+    final long heapRecords;
+
     /** Of records that are not durable yet. */
     long bytes;
 
@@ -15,6 +18,10 @@ public final class Backlog {
     long producers;
     long addedBytes;
     long drainedBytes;
+
+    public Backlog(long heapRecords) {
+        this.heapRecords = heapRecords;
+    }
 
     public long bytes() {
         return bytes;

@@ -39,31 +39,28 @@ public final class HotReader {
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#pin}. It throws if a record fails its checksum. */
-    public HotRows pin(long tableId, PositionRanges wanted) {
+    public HotRows pin(long tableId, PositionRanges wanted, long maxBytes) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         PinnedRows rows = new PinnedRows(wal);
-        List<Pinned> records = new ArrayList<>();
-        for (int range = 0; range < wanted.size(); range++) {
+        long leftBytes = maxBytes;
+        for (int range = 0; range < wanted.size() && leftBytes > 0; range++) {
             int partition = wanted.partition(range);
             Replica replica = partition < replicas.length() ? replicas.get(partition) : null;
             if (replica == null) {
                 continue;
             }
             long after;
-            long through;
-            records.clear();
+            LogMark from;
             synchronized (replica) {
-                RecordIndex index = replica.index;
-                after = Math.max(wanted.after(range), index.base().position());
-                through = Math.min(wanted.through(range), index.position(replica.committed));
-                for (long number = index.lastThroughPosition(after);
-                        after < through && index.position(number) < through;
-                        number++) {
-                    records.add(rows.pin(index, number + 1));
-                }
+                after = Math.max(wanted.after(range), replica.index.base().position());
+                from = replica.index.mark(replica.index.lastThroughPosition(after));
             }
-            records.forEach(Pinned::verify);
-            rows.add(partition, records, after, through);
+            if (after < wanted.through(range)) {
+                Taken part = take(replica, from, wanted.through(range), leftBytes, rows);
+                part.records().forEach(Pinned::verify);
+                rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
+                leftBytes -= part.bytes();
+            }
         }
         return rows.finish();
     }
@@ -95,8 +92,9 @@ public final class HotReader {
         // Smallest first, so what a partition leaves of its share goes to the larger ones.
         for (int at = 0; at < claims.size() && (leftBytes > 0 || taken.isEmpty()); at++) {
             Replica replica = claims.get(at).replica();
-            Taken part = take(replica, after.get(replica.id().partition()), leftBytes / (claims.size() - at), rows);
-            if (part != null) {
+            LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
+            Taken part = take(replica, from, Long.MAX_VALUE, leftBytes / (claims.size() - at), rows);
+            if (!part.records().isEmpty()) {
                 taken.add(part);
                 leftBytes -= part.bytes();
             }
@@ -119,27 +117,38 @@ public final class HotReader {
         return new Unsealed(deltas, rows.finish());
     }
 
-    private record Taken(int partition, LogMark from, List<Pinned> records, long bytes) {}
+    private record Taken(int partition, LogMark from, long through, List<Pinned> records, long bytes) {}
 
-    private static @Nullable Taken take(Replica replica, @Nullable LogMark after, long shareBytes, PinnedRows rows) {
+    private static LogMark unsealedFrom(Replica replica, @Nullable LogMark after) {
         synchronized (replica) {
-            RecordIndex index = replica.index;
-            LogMark from =
-                    after == null || after.recordNumber() < replica.durable ? index.mark(replica.durable) : after;
-            if (from.recordNumber() >= replica.committed || !index.contains(from)) {
-                return null;
-            }
-            List<Pinned> records = new ArrayList<>();
-            long bytes = 0;
-            for (long number = from.recordNumber() + 1; number <= replica.committed; number++) {
-                if (!records.isEmpty() && bytes >= shareBytes) {
-                    break;
-                }
-                records.add(rows.pin(index, number));
-                bytes += index.sizeBytes(number);
-            }
-            return new Taken(replica.id().partition(), from, records, bytes);
+            return after == null || after.recordNumber() < replica.durable
+                    ? replica.index.mark(replica.durable)
+                    : after;
         }
+    }
+
+    /**
+     * Pins the committed records after a mark, until one reaches the position or the size. A page of the index may have to
+     * come from the disk, so the lock, which the log's thread needs, is held for one page at a time.
+     */
+    private static Taken take(Replica replica, LogMark from, long throughPosition, long maxBytes, PinnedRows rows) {
+        List<Pinned> records = new ArrayList<>();
+        long number = from.recordNumber();
+        long position = from.position();
+        long bytes = 0;
+        for (boolean more = true; more; ) {
+            synchronized (replica) {
+                RecordIndex index = replica.index;
+                more = number < replica.committed && index.contains(new LogMark(number, position));
+                for (int count = 0; more && count < IndexPage.RECORDS; count++) {
+                    records.add(rows.pin(index, ++number));
+                    position = index.position(number);
+                    bytes += records.getLast().sizeBytes();
+                    more = number < replica.committed && position < throughPosition && bytes < maxBytes;
+                }
+            }
+        }
+        return new Taken(replica.id().partition(), from, position, records, bytes);
     }
 
     private void forEachLed(long tableId, Consumer<Replica> action) {

@@ -45,6 +45,8 @@ public final class Replay {
                     Snapshot snapshot = Snapshot.decode(payload);
                     replayOf.apply(snapshot.partition()).onSnapshot(snapshot, location, payload);
                 }
+                case INDEX_PAGE ->
+                    replayOf.apply(IndexPage.partitionOf(payload)).onIndexPage(payload, location);
                 case DURABLE_NOTE -> {
                     DurableNote note = DurableNote.decode(payload);
                     replayOf.apply(note.partition()).notedDurable = note.mark();
@@ -80,7 +82,13 @@ public final class Replay {
         }
         moved = null;
         if (index == null || index.lastNumber() < durable.recordNumber()) {
-            index = new RecordIndex(durable);
+            index = new RecordIndex(wal, durable);
+        }
+    }
+
+    private void onIndexPage(MemorySegment payload, long location) {
+        if (index != null) {
+            index.stored(IndexPage.decode(payload), location, (int) payload.byteSize());
         }
     }
 
@@ -94,9 +102,9 @@ public final class Replay {
         }
     }
 
-    private static RecordIndex extend(@Nullable RecordIndex known, LogRecord record, long location) {
+    private RecordIndex extend(@Nullable RecordIndex known, LogRecord record, long location) {
         LogMark previous = record.previous();
-        RecordIndex records = known != null && known.contains(previous) ? known : new RecordIndex(previous);
+        RecordIndex records = known != null && known.contains(previous) ? known : new RecordIndex(wal, previous);
         records.truncateAfter(previous.recordNumber());
         records.add(record.position(), location, record.sizeBytes());
         return records;

@@ -32,7 +32,7 @@ public final class Replica {
     private final Wal wal;
     private final Backlog backlog;
 
-    RecordIndex index = new RecordIndex(LogMark.START);
+    RecordIndex index;
     long durable;
     long committed;
 
@@ -58,6 +58,7 @@ public final class Replica {
         this.id = id;
         this.wal = wal;
         this.backlog = backlog;
+        this.index = new RecordIndex(wal, LogMark.START);
         this.ledger = new Ledger(PartitionState.empty(id.partition()));
     }
 
@@ -209,13 +210,16 @@ public final class Replica {
         if (!write(snapshot)) {
             return false;
         }
-        reset(new RecordIndex(snapshot.durable()), snapshot.durable().recordNumber(), new Ledger(snapshot.state()));
+        reset(
+                new RecordIndex(wal, snapshot.durable()),
+                snapshot.durable().recordNumber(),
+                new Ledger(snapshot.state()));
         return true;
     }
 
     /** Forgets the log. A restart may find it again, as it would on an old disk. */
     public void discard() {
-        reset(new RecordIndex(LogMark.START), 0, new Ledger(PartitionState.empty(id.partition())));
+        reset(new RecordIndex(wal, LogMark.START), 0, new Ledger(PartitionState.empty(id.partition())));
         noteSnapshot(0, 0, 0);
         hasLog = false;
         led = false;
@@ -315,7 +319,7 @@ public final class Replica {
 
     /** Copies the records that are not durable to the end of the shared log, and lets go of the others. */
     boolean relocate() {
-        RecordIndex moved = new RecordIndex(index.mark(durable));
+        RecordIndex moved = new RecordIndex(wal, index.mark(durable));
         for (long number = durable + 1; number <= lastNumber(); number++) {
             LogRecord record = read(number);
             if (!wal.makeRoom(record.sizeBytes())) {
@@ -392,6 +396,22 @@ public final class Replica {
         backlog.addedBytes += sizeBytes;
         backlog.largestRecordBytes = Math.max(backlog.largestRecordBytes, sizeBytes);
         count(sizeBytes, 1);
+        if (backlog.records > backlog.heapRecords) {
+            storeIndexPage();
+        }
+    }
+
+    private void storeIndexPage() {
+        IndexPage page = index.pageToStore();
+        MemorySegment bytes = page == null ? Wal.NO_BYTES : page.encode(id);
+        if (page != null && wal.makeRoom(bytes.byteSize())) {
+            long location = wal.append(EntryType.INDEX_PAGE, bytes, Wal.NO_BYTES);
+            // Readers on other threads see only what has been flushed.
+            wal.flush();
+            synchronized (this) {
+                index.stored(page, location, (int) bytes.byteSize());
+            }
+        }
     }
 
     private void truncateAfter(long number) {

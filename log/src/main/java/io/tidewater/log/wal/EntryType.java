@@ -9,5 +9,7 @@ public enum EntryType {
     /** A partition's state, which stands in for the records that have been trimmed. */
     SNAPSHOT,
     /** How far a partition is durable. Losing one does no harm. */
-    DURABLE_NOTE
+    DURABLE_NOTE,
+    /** Where some earlier records of a partition lie. Losing one only costs memory. */
+    INDEX_PAGE
 }

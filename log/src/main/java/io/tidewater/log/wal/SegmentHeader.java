@@ -20,7 +20,8 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
     static final int BYTES = 32;
 
     private static final int MAGIC = 0x4C41_5754;
-    private static final int VERSION = 1;
+    /** Version 1 differs only in having no index pages. */
+    private static final int VERSION = 2;
 
     /** Null if the file is erased or its header is damaged. */
     static @Nullable SegmentHeader read(MemorySegment file) {
@@ -32,9 +33,9 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
             return null;
         }
         int version = in.getInt();
-        if (version != VERSION) {
+        if (version < 1 || version > VERSION) {
             throw new IllegalStateException(
-                    "The log has format %d, and this release reads format %d".formatted(version, VERSION));
+                    "The log has format %d, and this release reads formats up to %d".formatted(version, VERSION));
         }
         return new SegmentHeader(in.getInt(), in.getInt(), in.getLong(), in.getInt());
     }

@@ -98,6 +98,24 @@ class BudgetTest {
     }
 
     @Test
+    void aBacklogOfManyRecordsSurvivesARestartAndDrains() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        long last = 0;
+        for (int batch = 0; batch < 3_000; batch++) {
+            last = scene.write(0, 1, Level.REPLICATED).value().position();
+        }
+        scene.world.nodes.forEach(SimNode::kill);
+        scene.world.nodes.forEach(SimNode::start);
+        scene.settle();
+        scene.lake.down = false;
+
+        scene.until(() ->
+                scene.world.nodes.stream().allMatch(node -> node.log().load().backlogBytes() == 0));
+        assertThat(scene.lake.durable(TABLE).getFirst().to().position()).isGreaterThanOrEqualTo(last);
+    }
+
+    @Test
     void aBatchLargerThanTheBudgetLeavesRoomForStatusCalls() {
         Scene scene = new Scene(1);
         scene.lake.down = true;

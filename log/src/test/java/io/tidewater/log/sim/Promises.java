@@ -120,7 +120,9 @@ public final class Promises {
         }
         long[] everything = new long[world.partitions];
         Arrays.fill(everything, Long.MAX_VALUE);
-        try (HotRows rows = node.log().reader().pin(TABLE, PositionRanges.between(cursor.positions(), everything))) {
+        try (HotRows rows = node.log()
+                .reader()
+                .pin(TABLE, PositionRanges.between(cursor.positions(), everything), Long.MAX_VALUE)) {
             checkRows(rows);
             for (int range = 0; range < rows.covered().size(); range++) {
                 cursor.positions()[rows.covered().partition(range)] =
@@ -265,7 +267,7 @@ public final class Promises {
         if (led.replicated() > history.publishedReplicated) {
             long durable = world.lake.durable(TABLE).get(led.partition()).to().position();
             PositionRanges hot = PositionRanges.of(led.partition(), durable, led.replicated());
-            try (HotRows rows = node.log().reader().pin(TABLE, hot)) {
+            try (HotRows rows = node.log().reader().pin(TABLE, hot, Long.MAX_VALUE)) {
                 Invariant.TOKENS_NAME_THEIR_ROWS.require(
                         rows.covered().equals(hot), () -> "The leader holds %s of %s".formatted(rows.covered(), hot));
             }

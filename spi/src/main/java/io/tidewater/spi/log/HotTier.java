@@ -3,13 +3,21 @@ package io.tidewater.spi.log;
 import io.tidewater.core.PositionRanges;
 import java.util.function.LongConsumer;
 
-/** The replicated rows that this node holds. Any thread may call; calls are short, and never wait for disk or network. */
+/** The replicated rows that this node holds. Any thread may call; calls never wait for the network, and only a pin for the disk. */
 public interface HotTier {
     /**
      * Pins as much of the ranges as this node holds and knows to be replicated, as leader or follower. Nothing above the
      * durable end is missing on a leader; a recent window below it is kept too.
      */
     HotRows pin(long tableId, PositionRanges wanted);
+
+    /**
+     * The same, but it may stop once it has this many bytes. A pin reads all that it covers, so a backlog of any size is
+     * read in such steps, until one covers nothing.
+     */
+    default HotRows pin(long tableId, PositionRanges wanted, long enoughBytes) {
+        return pin(tableId, wanted);
+    }
 
     /** By partition, the replicated position of those that this node leads, and -1 elsewhere. It needs no lease, so it is not for clients. */
     long[] ledPositions(long tableId);
