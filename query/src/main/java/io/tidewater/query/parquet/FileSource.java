@@ -26,7 +26,11 @@ public final class FileSource implements AutoCloseable {
     private @Nullable FileChannel channel;
 
     FileSource(Path whole) throws IOException {
-        sizeBytes = Files.size(whole);
+        this(whole, Files.size(whole));
+    }
+
+    public FileSource(Path whole, long sizeBytes) {
+        this.sizeBytes = sizeBytes;
         cache = null;
         path = whole;
     }

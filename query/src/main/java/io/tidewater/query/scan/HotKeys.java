@@ -4,7 +4,6 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.filter.KeyIndex;
 import io.tidewater.query.filter.RowFilter;
-import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
@@ -22,13 +21,13 @@ final class HotKeys {
     private static final int MAX_IDLE_SWEEPS = 30;
 
     private final HotTier hotTier;
-    private final Catalog catalog;
+    private final BacklogCopies copies;
     private final AtomicLong freeBytes;
     private final Map<Long, Table> tables = new ConcurrentHashMap<>();
 
-    HotKeys(HotTier hotTier, Catalog catalog, long maxBytes) {
+    HotKeys(HotTier hotTier, BacklogCopies copies, long maxBytes) {
         this.hotTier = hotTier;
-        this.catalog = catalog;
+        this.copies = copies;
         this.freeBytes = new AtomicLong(maxBytes);
     }
 
@@ -37,7 +36,7 @@ final class HotKeys {
         return tables.computeIfAbsent(tableId, Table::new).candidates(key, filter, wanted);
     }
 
-    /** Forgets rows that were durable at the previous sweep, since coordinators may be a version behind. */
+    /** Forgets rows that were durable or copied at the previous sweep, since coordinators may be a version behind. */
     void sweep() {
         tables.values().removeIf(Table::sweep);
     }
@@ -62,7 +61,8 @@ final class HotKeys {
             idleSweeps = 0;
             PositionRanges fresh = wanted.minus(indexed).minus(forgotten);
             if (!fresh.isEmpty() && freeBytes.get() > 0) {
-                try (HotRows rows = hotTier.pin(tableId, fresh)) {
+                // Others wait for this lock, so a long backlog is indexed a step with each lookup.
+                try (HotRows rows = hotTier.pin(tableId, fresh, 4 * TaskRun.PIN_STEP_BYTES)) {
                     addAll(key, rows);
                 }
             }
@@ -93,7 +93,7 @@ final class HotKeys {
                 indexed = indexed.minus(forgotten);
                 index.forget(lastBoundary);
             }
-            lastBoundary = catalog.knownBoundary(tableId);
+            lastBoundary = copies.boundary(tableId);
             account();
             return idleSweeps > MAX_IDLE_SWEEPS;
         }

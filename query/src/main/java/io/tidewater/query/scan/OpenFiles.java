@@ -40,16 +40,40 @@ final class OpenFiles implements AutoCloseable {
         T prepare(FileSource file, Footer footer) throws IOException;
     }
 
+    /** Where the files' bytes come from. */
+    interface Origin {
+        FileSource open(StoredFile file);
+
+        /** Makes sure that a retry does not meet the same bytes. */
+        void discard(StoredFile file);
+    }
+
+    private record Cached(FileCache cache, Deadline deadline) implements Origin {
+        @Override
+        public FileSource open(StoredFile file) {
+            return new FileSource(cache, file.key(), file.sizeBytes(), deadline);
+        }
+
+        @Override
+        public void discard(StoredFile file) {
+            cache.forget(file.key(), file.sizeBytes());
+        }
+    }
+
     private final Shared shared;
+    private final Origin origin;
     private final List<StoredFile> files;
     private final List<FileSource> sources;
 
-    OpenFiles(Shared shared, List<StoredFile> files, Deadline deadline) {
+    OpenFiles(Shared shared, List<StoredFile> files, Origin origin) {
         this.shared = shared;
+        this.origin = origin;
         this.files = files;
-        this.sources = files.stream()
-                .map(file -> new FileSource(shared.cache(), file.key(), file.sizeBytes(), deadline))
-                .toList();
+        this.sources = files.stream().map(origin::open).toList();
+    }
+
+    static Origin inStore(Shared shared, Deadline deadline) {
+        return new Cached(shared.cache(), deadline);
     }
 
     /**
@@ -60,7 +84,7 @@ final class OpenFiles implements AutoCloseable {
         StoredFile file = files.get(index);
         if (!(cause instanceof FileSystemException)) {
             shared.footers().invalidate(file.key());
-            shared.cache().forget(file.key(), file.sizeBytes());
+            origin.discard(file);
         }
         return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(file.key(), cause));
     }

@@ -2,9 +2,11 @@ package io.tidewater.query.scan;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.Engine;
+import io.tidewater.query.parquet.TableFiles;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
@@ -23,9 +25,13 @@ public final class ScanService implements Scans, AutoCloseable {
     private static final long MAX_ROLLUP_ROWS = 50_000_000;
     private static final int MAX_HEDGES = 8;
 
+    final BacklogCopies copies;
+
     private final Engine engine;
     private final Scan.Tools tools;
     private final Worker worker;
+    private final ScheduledThreadPoolExecutor copier = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("backlog-copies").daemon().factory());
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             2, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
 
@@ -42,7 +48,17 @@ public final class ScanService implements Scans, AutoCloseable {
                 timer,
                 new AtomicLong(node.memoryBytes() / 32),
                 new Semaphore(MAX_HEDGES));
-        HotKeys hotKeys = new HotKeys(hotTier, catalog, node.memoryBytes() / 32);
+        long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.memoryBytes() / 64);
+        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memoryBytes());
+        copies = new BacklogCopies(
+                new BacklogCopies.Parts(cluster, hotTier, catalog, parquet, node.directory(), stretchBytes));
+        node.metrics()
+                .gauge(
+                        "scan_backlog_copy_bytes",
+                        "Local files that keep a long backlog cheap to query",
+                        copies::sizeBytes);
+        copier.scheduleWithFixedDelay(copies::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        HotKeys hotKeys = new HotKeys(hotTier, copies, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
         KeptRollups rollups = new KeptRollups(node.memoryBytes() / 256);
@@ -52,6 +68,7 @@ public final class ScanService implements Scans, AutoCloseable {
                         engine,
                         hotTier,
                         hotKeys,
+                        copies,
                         files,
                         rollups,
                         maxRollupRows,
@@ -73,6 +90,7 @@ public final class ScanService implements Scans, AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        copier.shutdownNow();
         tools.tasks().forEach(RemoteTask::cancel);
         worker.close();
     }

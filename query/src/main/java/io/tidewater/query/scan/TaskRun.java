@@ -33,6 +33,9 @@ final class TaskRun {
 
     private static final long PIN_CHECK_MILLIS = 100;
 
+    /** The log is read this much at a time, so a task on a long backlog can be cancelled and holds little. */
+    static final long PIN_STEP_BYTES = 64 << 20;
+
     /** Rows picked in Java go to the fragment in sets of this size. */
     private static final long MAX_PICKED_BYTES = 8 << 20;
 
@@ -45,6 +48,7 @@ final class TaskRun {
             Engine engine,
             HotTier hotTier,
             HotKeys hotKeys,
+            BacklogCopies copies,
             OpenFiles.Shared files,
             KeptRollups rollups,
             long maxRollupRows,
@@ -62,6 +66,8 @@ final class TaskRun {
     private List<ColumnBatch> picked = new ArrayList<>();
     private long pickedBytes;
     private int fragments;
+    private long hotRows;
+    private long hotBytes;
 
     TaskRun(Tools tools, Task task, Exchange exchange) {
         this.tools = tools;
@@ -82,8 +88,8 @@ final class TaskRun {
     }
 
     /**
-     * Pinning verifies every record, from disk if the backlog has outgrown memory, and cannot be cancelled. So only a few
-     * tasks do it at a time, and those that are given up while they wait never start.
+     * Pinning verifies every record, from disk if the backlog has outgrown memory. So only a few tasks do it at a time,
+     * and those that are given up while they wait go no further.
      */
     private HotRows pinInTurn(PositionRanges ranges) {
         try {
@@ -95,7 +101,7 @@ final class TaskRun {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
         }
         try {
-            return tools.hotTier().pin(job.tableId(), ranges);
+            return tools.hotTier().pin(job.tableId(), ranges, PIN_STEP_BYTES);
         } finally {
             tools.pinning().release();
         }
@@ -103,60 +109,88 @@ final class TaskRun {
 
     void run() {
         long startNanos = System.nanoTime();
-        PositionRanges candidates = task.hot().isEmpty() ? task.hot() : hotToRead();
-        PositionRanges missing = PositionRanges.EMPTY;
-        long hotRows = 0;
-        long hotBytes = 0;
-        if (!candidates.isEmpty()) {
-            exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
-            try (HotRows rows = pinInTurn(candidates)) {
-                new Tiling(candidates).cover(rows.covered());
-                missing = candidates.minus(rows.covered());
-                for (HotBatch batch : rows.batches()) {
-                    hotRows += batch.rowCount();
-                    hotBytes += batch.batch().sizeBytes();
+        Tier copied = Tier.NONE;
+        PositionRanges inLog = task.hot();
+        if (!inLog.isEmpty()) {
+            try (TableCopies.Reading copies = tools.copies().open(job.tableId(), inLog)) {
+                if (!copies.files().isEmpty()) {
+                    copied = readFiles(copies.files(), copies.fileFilter(), copies);
+                    inLog = inLog.minus(copies.ranges());
                 }
-                readHot(rows.batches(), rows.covered());
             }
-            exchange.bePatientFor(Long.MAX_VALUE);
         }
-        Tier hot = new Tier(fragments, 0, hotBytes, 0, hotRows, microsSince(startNanos));
-        Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
+        PositionRanges missing = inLog.isEmpty() ? inLog : readLog(candidatesIn(inLog));
+        Tier hot = new Tier(
+                fragments,
+                copied.files(),
+                hotBytes + copied.bytes(),
+                0,
+                hotRows + copied.rows(),
+                microsSince(startNanos));
+        Tier cold = task.files().isEmpty()
+                ? Tier.NONE
+                : readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
         exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
     }
 
-    private PositionRanges hotToRead() {
+    private PositionRanges candidatesIn(PositionRanges ranges) {
         if (job.key() != null) {
-            return tools.hotKeys().candidates(job.tableId(), job.key(), filter, task.hot());
+            return tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges);
         }
-        return kept == null ? task.hot() : kept.sendHot(task.hot());
+        return kept == null ? ranges : kept.sendHot(ranges);
     }
 
-    private void readHot(List<HotBatch> batches, PositionRanges ranges) {
+    /** Returns the part that the log does not have. */
+    private PositionRanges readLog(PositionRanges wanted) {
+        if (wanted.isEmpty()) {
+            return wanted;
+        }
+        exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
+        PositionRanges unread = wanted;
+        for (boolean found = true; found && !unread.isEmpty(); ) {
+            try (HotRows rows = pinInTurn(unread)) {
+                new Tiling(unread).cover(rows.covered());
+                unread = unread.minus(rows.covered());
+                found = !rows.covered().isEmpty();
+                readHot(rows.batches());
+            }
+        }
         if (picksRows) {
-            filter.addAll(batches, exchange::check);
             if (kept != null) {
-                kept.keepHot(ranges, filter);
+                kept.keepHot(wanted.minus(unread), filter);
             }
             finishPicking();
+        }
+        exchange.bePatientFor(Long.MAX_VALUE);
+        return unread;
+    }
+
+    private void readHot(List<HotBatch> batches) {
+        for (HotBatch batch : batches) {
+            hotRows += batch.rowCount();
+            hotBytes += batch.batch().sizeBytes();
+        }
+        if (picksRows) {
+            filter.addAll(batches, exchange::check);
         } else if (!batches.isEmpty()) {
             runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
         }
     }
 
-    private Tier readCold() {
+    /** @param only the positions to read, or null for all */
+    private Tier readFiles(List<StoredFile> stored, @Nullable PositionRanges only, OpenFiles.Origin origin) {
         long startNanos = System.nanoTime();
         fragments = 0;
         List<StoredFile> unread = new ArrayList<>();
-        for (StoredFile file : task.files()) {
-            if (kept == null || task.fileFilter() != null || !kept.sendFile(file.key())) {
+        for (StoredFile file : stored) {
+            if (kept == null || only != null || !kept.sendFile(file.key())) {
                 unread.add(file);
             }
         }
-        try (OpenFiles files = new OpenFiles(tools.files(), unread, exchange.deadline())) {
-            long rows = picksRows || !scanInEngine(files) ? pickFrom(files, unread) : rowsIn(unread);
-            long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
-            return new Tier(fragments, task.files().size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
+        try (OpenFiles files = new OpenFiles(tools.files(), unread, origin)) {
+            long rows = picksRows || !scanInEngine(files, only) ? pickFrom(files, unread, only) : rowsIn(unread);
+            long bytes = stored.stream().mapToLong(StoredFile::sizeBytes).sum();
+            return new Tier(fragments, stored.size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
         }
     }
 
@@ -164,8 +198,8 @@ final class TaskRun {
      * Returns false, having done nothing, if a file has a wider type than the cut's. DuckDB would narrow every row of it,
      * and fail on a later row that does not fit.
      */
-    private boolean scanInEngine(OpenFiles files) {
-        List<Integer> fields = job.filter(_ -> {}).fieldsRead(task.fileFilter() != null);
+    private boolean scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
+        List<Integer> fields = job.filter(_ -> {}).fieldsRead(only != null);
         List<Optional<Path>> paths = files.prepareInParallel((file, footer) -> {
             if (!footer.fitsIn(job.columns())) {
                 return Optional.empty();
@@ -178,17 +212,17 @@ final class TaskRun {
             return false;
         }
         Input.Files local =
-                new Input.Files(paths.stream().map(Optional::orElseThrow).toList(), task.fileFilter());
+                new Input.Files(paths.stream().map(Optional::orElseThrow).toList(), only);
         runFragment(new Input.TableRows(job.columns(), List.of(), List.of(local), job.floor()));
         return true;
     }
 
     /** Returns how many rows were in the pages that it read. */
-    private long pickFrom(OpenFiles files, List<StoredFile> stored) {
-        RowFilter.Positions only = task.fileFilter() == null ? null : new RangeLookup(task.fileFilter())::contains;
+    private long pickFrom(OpenFiles files, List<StoredFile> stored, @Nullable PositionRanges ranges) {
+        RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
-        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files)) {
+        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files, ranges)) {
             return rowsIn(stored);
         }
         for (int index = 0; index < reads.size(); index++) {

@@ -46,6 +46,9 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
     /** The hot tier also keeps the rows of this many commits. */
     volatile int windowCommits;
 
+    /** Whether a pin that may stop early does so after one partition. */
+    volatile boolean pinsInSteps;
+
     volatile Consumer<ClusterState> listener;
 
     private final FakeTable table;
@@ -66,8 +69,16 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
 
     @Override
     public HotRows pin(long tableId, PositionRanges wanted) {
-        PositionRanges covered = held.apply(
+        return pin(tableId, wanted, Long.MAX_VALUE);
+    }
+
+    @Override
+    public HotRows pin(long tableId, PositionRanges wanted, long enoughBytes) {
+        PositionRanges all = held.apply(
                 wanted.minus(ReadPlanner.upTo(table.version(windowCommits).boundary())));
+        PositionRanges covered = pinsInSteps && enoughBytes < Long.MAX_VALUE
+                ? all.onlyPartitions(partition -> partition == all.partition(0))
+                : all;
         List<HotBatch> batches = table.rowsIn(covered);
         pins.incrementAndGet();
         return new HotRows() {
@@ -164,7 +175,7 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
 
     @Override
     public long[] ledPositions(long tableId) {
-        throw new UnsupportedOperationException();
+        return table.cut().positions();
     }
 
     @Override

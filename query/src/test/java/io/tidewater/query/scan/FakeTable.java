@@ -48,6 +48,12 @@ final class FakeTable {
         ends[partition] = Position.of(Position.epoch(ends[partition]) + 1, 0);
     }
 
+    /** Starts an epoch at the durable end, as after the loss of every disk that had the later rows. */
+    synchronized void loseBacklog(int partition) {
+        logs.get(partition).removeIf(batch -> batch.firstPosition() > version(0).boundary()[partition]);
+        startEpoch(partition);
+    }
+
     synchronized Cut cut() {
         return new Cut(
                 definition.id(),

@@ -105,6 +105,9 @@ class ScanServiceTest {
                 table.compact(Cut.NO_FLOOR);
             }
             nodes.forEach(node -> node.catalogLag = random.nextInt(3));
+            if (step % 4 == 3) {
+                copyBacklog();
+            }
             Cut cut = random.nextInt(4) == 0 ? cuts.get(random.nextInt(cuts.size())) : cuts.getLast();
             PositionRanges only = random.nextInt(4) > 0
                     ? null
@@ -147,6 +150,46 @@ class ScanServiceTest {
         assertThat(sorted(some)).hasSizeGreaterThan(50);
         assertThat(some.statistics().hot().rows()).isBetween(1L, 100L);
         assertThat(some.statistics().cold().rows()).isBetween(1L, 3 * 4_096L);
+    }
+
+    @Test
+    void aLateBacklogIsLookedUpInCopiesWhichGoOnceItIsDurable() {
+        write(150, 3_000);
+        assertExact(table.cut());
+        copyBacklog();
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        Scans.Result result = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
+
+        assertThat(sorted(result))
+                .isEqualTo(expected(table.cut(), null).stream()
+                        .filter(row -> row.get(2).equals(7L))
+                        .toList());
+        assertThat(result.statistics().hot().files()).isPositive();
+        assertThat(result.statistics().hot().rows())
+                .isLessThan(expected(table.cut(), null).size() / 2);
+
+        table.seal("n0");
+        copyBacklog();
+        assertThat(nodes).allMatch(node -> node.metric("scan_backlog_copy_bytes") == 0);
+    }
+
+    @Test
+    void copiesOfRowsThatARecoveryLostAreNotRead() {
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+
+        table.loseBacklog(1);
+        write(50, 30);
+
+        assertExact(table.cut());
+    }
+
+    private void copyBacklog() {
+        for (FakeNode node : nodes) {
+            node.pinsInSteps = true;
+            IntStream.rangeClosed(0, BacklogCopies.LATE_SWEEPS).forEach(_ -> node.scans.copies.sweep());
+        }
     }
 
     @Test
@@ -211,6 +254,9 @@ class ScanServiceTest {
                 table.compact(Cut.NO_FLOOR);
             }
             nodes.forEach(node -> node.catalogLag = random.nextInt(2));
+            if (round % 20 == 19) {
+                copyBacklog();
+            }
             Cut cut = random.nextInt(5) == 0 ? cuts.get(random.nextInt(cuts.size())) : cuts.getLast();
             // The limit mostly rises. At times it falls, or lies inside a bucket.
             long lower =
@@ -368,7 +414,7 @@ class ScanServiceTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 500_000, 1 << 30})
     void theKeyIndexMissesNoRowWhateverItsBudgetAndSweeps(long budgetBytes) {
-        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst(), budgetBytes);
+        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst().scans.copies, budgetBytes);
         for (int round = 0; round < 12; round++) {
             write(700, round % 4 == 0 ? 400 : 8);
             long key = random.nextInt(KEYS);

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds exactly the bytes that were asked for, and rubbish everywhere else, so that reading a hole cannot go unnoticed. */
@@ -102,7 +103,7 @@ final class SparseCache implements FileCache {
 
     @Override
     public Path scratchFile() {
-        throw new UnsupportedOperationException();
+        return directory.resolve(UUID.randomUUID() + ".scratch");
     }
 
     @Override
