@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
@@ -58,6 +59,8 @@ final class CacheSpace {
     private final LongAdder evictions;
     /** The least recently leased comes first. */
     private final Map<String, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final List<Runnable> idleHolders = new CopyOnWriteArrayList<>();
 
     private long usedBytes;
     private long lastSerial;
@@ -140,6 +143,18 @@ final class CacheSpace {
 
     /** Returns whether the slot may grow by this much. Leases on other slots may have to end first. */
     boolean reserve(Slot slot, long bytes, Deadline deadline) throws InterruptedException {
+        if (awaitRoom(slot, bytes, Deadline.afterMillis(0))) {
+            return true;
+        }
+        idleHolders.forEach(Runnable::run);
+        return awaitRoom(slot, bytes, deadline);
+    }
+
+    void whenFull(Runnable letGo) {
+        idleHolders.add(letGo);
+    }
+
+    private boolean awaitRoom(Slot slot, long bytes, Deadline deadline) throws InterruptedException {
         long spareBytes = spareDiskBytes.getAsLong();
         List<Slot> evicted = new ArrayList<>();
         try {
@@ -168,10 +183,14 @@ final class CacheSpace {
     void trim() {
         long spareBytes = spareDiskBytes.getAsLong();
         List<Slot> evicted = new ArrayList<>();
+        boolean fits;
         synchronized (this) {
-            evictDownTo(Math.min(maxBytes, usedBytes + spareBytes), evicted);
+            fits = evictDownTo(Math.min(maxBytes, usedBytes + spareBytes), evicted);
         }
         evicted.forEach(CacheSpace::delete);
+        if (!fits) {
+            idleHolders.forEach(Runnable::run);
+        }
     }
 
     long maxBytes() {

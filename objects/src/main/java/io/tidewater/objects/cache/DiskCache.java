@@ -159,6 +159,11 @@ public final class DiskCache implements FileCache, AutoCloseable {
     }
 
     @Override
+    public void whenFull(Runnable letGo) {
+        shared.space().whenFull(letGo);
+    }
+
+    @Override
     public long capacityBytes() {
         return shared.space().maxBytes();
     }

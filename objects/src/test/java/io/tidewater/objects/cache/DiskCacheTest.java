@@ -93,6 +93,17 @@ class DiskCacheTest {
     }
 
     @Test
+    void leasesThatAreOnlyKeptGiveWayToARead() throws IOException {
+        start("2MiB");
+        object("kept", 2 * MIB);
+        Lease kept = cache.open("kept", 2 * MIB, soon());
+        cache.whenFull(kept::close);
+
+        assertThat(read("wanted", object("wanted", MIB))).isEqualTo(MIB);
+        assertThat(kept.path()).doesNotExist();
+    }
+
+    @Test
     void survivesRestartAndRefetchesOnlyDamagedBlocks() throws IOException {
         start("64MiB");
         byte[] content = object("a", MIB);

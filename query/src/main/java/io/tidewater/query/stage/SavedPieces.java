@@ -42,9 +42,10 @@ final class SavedPieces implements AutoCloseable {
         this.nodeId = parts.node().nodeId();
         this.store = parts.store().at(ObjectStore.Priority.BACKGROUND);
         this.cache = parts.cache();
-        this.maxOpenBytes = parts.node().settings().get(StageSettings.OPEN_BYTES);
+        this.maxOpenBytes = Math.min(parts.node().settings().get(StageSettings.OPEN_BYTES), cache.capacityBytes() / 2);
         this.closingIdle =
                 new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
+        cache.whenFull(() -> trim(0));
     }
 
     Manifest.Entry upload(Piece piece, String key) throws IOException {

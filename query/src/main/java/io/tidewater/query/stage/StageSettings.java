@@ -20,7 +20,7 @@ public final class StageSettings {
     static final Setting<Long> OPEN_BYTES = Setting.bytes(
             "view.open_bytes",
             "3GiB",
-            "How much of the file cache the saved pieces of views and search indexes may hold open between queries.");
+            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. They never hold more than half.");
 
     public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, DELETE_AFTER, OPEN_BYTES);
 

@@ -39,6 +39,9 @@ public interface FileCache {
     /** Says that an object is unlikely to be read again, so its copy can go once no lease holds it. */
     default void forget(String key, long sizeBytes) {}
 
+    /** For those who keep leases between reads: {@code letGo} must close the idle ones. It runs when leases fill the cache. */
+    default void whenFull(Runnable letGo) {}
+
     /** The most that it holds, leased files included. */
     default long capacityBytes() {
         return Long.MAX_VALUE;
