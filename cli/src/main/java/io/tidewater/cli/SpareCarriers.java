@@ -1,0 +1,107 @@
+package io.tidewater.cli;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lends the scheduler of virtual threads more carriers while all of its own are blocked.
+ *
+ * <p>A virtual thread keeps its carrier when it blocks while a class is loaded or initialized, or under a native call. If all
+ * carriers wait like that for a lock whose owner, or next owner, is a virtual thread without one, none ever runs again. Any
+ * platform thread that then needs the same class or lock stops too, so the whole process freezes. A node has as few as two
+ * carriers, and loads thousands of classes under its first requests.
+ */
+final class SpareCarriers implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SpareCarriers.class);
+
+    /** Well below a lease, so that a node which is freed does not lose its partitions first. */
+    private static final long PERIOD_MILLIS = 100;
+    /** Carriers that use more than this in a period are busy, and more of them would only take time from the log. */
+    private static final long BLOCKED_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(PERIOD_MILLIS) / 20;
+
+    private static final long LOAN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_CARRIERS = 1_024;
+
+    private final VirtualThreadSchedulerMXBean scheduler =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    private final int usualCarriers = scheduler.getParallelism();
+    private final Semaphore answers = new Semaphore(0);
+    private final Runnable probe = answers::release;
+    private final Thread watcher =
+            Thread.ofPlatform().daemon().name("spare-carriers").unstarted(this::watch);
+
+    private SpareCarriers() {}
+
+    static SpareCarriers start() {
+        SpareCarriers spares = new SpareCarriers();
+        // Once the process is stuck, it may be too late to load the classes that these need.
+        spares.carriersCpuNanos();
+        spares.scheduler.setParallelism(spares.usualCarriers);
+        spares.watcher.start();
+        return spares;
+    }
+
+    private void watch() {
+        try {
+            long lateNanos = System.nanoTime();
+            while (true) {
+                Thread.sleep(PERIOD_MILLIS);
+                Thread.startVirtualThread(probe);
+                if (!isAnswered()) {
+                    lendUntilAnswered();
+                    lateNanos = System.nanoTime();
+                } else if (System.nanoTime() - lateNanos > LOAN_NANOS && scheduler.getParallelism() > usualCarriers) {
+                    scheduler.setParallelism(Math.max(usualCarriers, scheduler.getParallelism() / 2));
+                }
+            }
+        } catch (InterruptedException _) {
+            scheduler.setParallelism(usualCarriers);
+        }
+    }
+
+    private void lendUntilAnswered() throws InterruptedException {
+        int before = scheduler.getParallelism();
+        for (long cpuNanos = carriersCpuNanos(); !isAnswered(); cpuNanos = carriersCpuNanos()) {
+            if (carriersCpuNanos() - cpuNanos < BLOCKED_CPU_NANOS) {
+                scheduler.setParallelism(Math.min(MAX_CARRIERS, 2 * scheduler.getParallelism()));
+            }
+        }
+        if (scheduler.getParallelism() > before) {
+            LOG.info(
+                    "All {} carriers of virtual threads were blocked. It took {} to go on",
+                    before,
+                    scheduler.getParallelism());
+        }
+    }
+
+    private boolean isAnswered() throws InterruptedException {
+        return answers.tryAcquire(PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    private long carriersCpuNanos() {
+        ThreadGroup all = watcher.getThreadGroup();
+        while (all.getParent() != null) {
+            all = all.getParent();
+        }
+        Thread[] platform = new Thread[2 * all.activeCount()];
+        all.enumerate(platform);
+        return Arrays.stream(platform)
+                .filter(Objects::nonNull)
+                .filter(thread -> thread.getClass().getName().endsWith("CarrierThread"))
+                .mapToLong(carrier -> Math.max(0, threads.getThreadCpuTime(carrier.threadId())))
+                .sum();
+    }
+
+    @Override
+    public void close() {
+        watcher.interrupt();
+    }
+}

@@ -1,0 +1,52 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.junit.jupiter.api.Test;
+
+class SpareCarriersTest {
+    private static final CompletableFuture<Integer> NEEDED_TO_INITIALIZE = new CompletableFuture<>();
+
+    private static final class Slow {
+        static final int VALUE = NEEDED_TO_INITIALIZE.join();
+    }
+
+    private final VirtualThreadSchedulerMXBean scheduler =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+
+    @Test
+    void freesAProcessWhoseCarriersAllWaitForAClassThatWaitsForAVirtualThread() throws InterruptedException {
+        int carriers = scheduler.getParallelism();
+        CountDownLatch mounted = new CountDownLatch(carriers);
+        List<Thread> users = Stream.generate(() -> Thread.startVirtualThread(() -> {
+                    mounted.countDown();
+                    assertThat(Slow.VALUE).isOne();
+                }))
+                .limit(carriers)
+                .toList();
+        mounted.await();
+        Thread supplier = Thread.startVirtualThread(() -> NEEDED_TO_INITIALIZE.complete(1));
+        try {
+            assertThat(supplier.join(Duration.ofMillis(300)))
+                    .as("it ran without a spare carrier")
+                    .isFalse();
+            try (SpareCarriers _ = SpareCarriers.start()) {
+                for (Thread user : users) {
+                    assertThat(user.join(Duration.ofMinutes(1))).isTrue();
+                }
+                while (scheduler.getParallelism() > carriers) {
+                    Thread.sleep(10);
+                }
+            }
+        } finally {
+            NEEDED_TO_INITIALIZE.complete(1);
+        }
+    }
+}
