@@ -6,7 +6,6 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.log.protocol.Envelope;
 import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.protocol.LogNode;
-import io.tidewater.log.protocol.Message;
 import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.DurableTables;
@@ -63,7 +62,8 @@ public final class LogPart implements AutoCloseable {
             Supplier<DurableTables> durableTables,
             BooleanSupplier storeKnownDown) {
         Path folder = context.directory().resolve("log");
-        LogThread thread = new LogThread(context.settings().get(LogSettings.LINGER_MICROS));
+        LogThread thread =
+                new LogThread(context.peers().logLoop(), context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);
         Limits limits = LogSettings.limits(context, disk.availableBytes());
         NodeSurroundings world = new NodeSurroundings(context.peers(), cluster, durableTables, storeKnownDown, thread);
@@ -167,12 +167,8 @@ public final class LogPart implements AutoCloseable {
         thread.submit(look, () -> reached.complete(false), 0);
     }
 
-    /** The senders' windows bound what their messages can add to the queue. */
     private CompletableFuture<Empty> receive(Envelope envelope, String from) {
-        if (thread.isRunning()) {
-            long bytes = envelope.message() instanceof Message.Push push ? push.through() - push.from() : 0;
-            thread.submit(() -> node.onMessage(from, envelope), () -> {}, bytes);
-        }
+        thread.runNow(() -> node.onMessage(from, envelope));
         return HANDLED;
     }
 

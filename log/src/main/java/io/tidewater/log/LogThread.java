@@ -1,20 +1,24 @@
 package io.tidewater.log;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The thread that owns a {@link LogNode}. Other threads hand it tasks, which it runs in turns.
+ * Runs a {@link LogNode} in turns, on the event loop that has the sockets of its streams. So a peer's records go from the
+ * socket to the log, and this node's from the log to the socket, without waking another thread. Other threads hand it tasks.
  *
  * <p>A round of replication costs far more in wake-ups and system calls than a small write does. So clients' writes have a
  * queue of their own, where they linger while they come fast. Everything else runs at once, and never waits behind them.
@@ -38,32 +42,52 @@ final class LogThread implements Executor {
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
     private record Task(Runnable work, Runnable reject, long bytes) {}
 
+    private final EventExecutor loop;
+    private final long maxLingerNanos;
     private final Queue<Task> events = new ConcurrentLinkedQueue<>();
     private final Queue<Task> writes = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final long maxLingerNanos;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    private volatile @Nullable Thread thread;
-    private volatile boolean replayed;
+    /** Whether a turn is running or on its way. The replay counts as the first. */
+    private final AtomicBoolean turnDue = new AtomicBoolean(true);
+
+    /** Null until it has been replayed. */
+    private volatile @Nullable LogNode replayed;
+
     private volatile boolean stopped;
-    private volatile boolean asleep;
-    private volatile boolean lingering;
     private volatile boolean urgentWrite;
+    private volatile long lingerNanos;
 
-    LogThread(long maxLingerMicros) {
+    // Owned by the event loop.
+    private long tickAtNanos = System.nanoTime();
+    private long roundNanos = tickAtNanos;
+    private int writesThisTick;
+    private @Nullable Future<?> alarm;
+    private long alarmNanos;
+
+    LogThread(EventExecutor loop, long maxLingerMicros) {
+        this.loop = loop;
         this.maxLingerNanos = TimeUnit.MICROSECONDS.toNanos(maxLingerMicros);
     }
 
+    /** The replay has a thread of its own, so that peers' messages are dropped meanwhile and do not pile up. */
     void start(LogNode node) {
-        Thread owner = Thread.ofPlatform().name("log").daemon().unstarted(() -> run(node));
-        thread = owner;
-        owner.start();
+        Thread.ofPlatform().name("log-replay").daemon().start(() -> {
+            try {
+                node.replay();
+                replayed = node;
+                loop.execute(this::turn);
+            } catch (RuntimeException | Error e) {
+                fail(node, e);
+            }
+        });
     }
 
     /** False while the log is being read back, which can take long, and once it has stopped. */
     boolean isRunning() {
-        return replayed && !stopped;
+        return replayed != null && !stopped;
     }
 
     long queuedBytes() {
@@ -79,6 +103,22 @@ final class LogThread implements Executor {
         submit(work, () -> {}, 0);
     }
 
+    /** For the event loop's own handlers, whose work may rest on a buffer that is released when they return. */
+    void runNow(Runnable work) {
+        if (!loop.inEventLoop()) {
+            throw new IllegalStateException("A message for the log came on a connection of another lane");
+        }
+        LogNode node = replayed;
+        if (node != null && !stopped) {
+            try {
+                work.run();
+                wake();
+            } catch (RuntimeException | Error e) {
+                fail(node, e);
+            }
+        }
+    }
+
     void submit(Runnable work, Runnable reject, long bytes) {
         enqueue(events, new Task(work, reject, TASK_BYTES + bytes));
         wake();
@@ -86,89 +126,87 @@ final class LogThread implements Executor {
 
     /** One thread's writes keep their order. */
     void submitWrite(Runnable work, Runnable reject, long bytes) {
-        enqueue(writes, new Task(work, reject, TASK_BYTES + bytes));
         // While small writes linger a round is never far off, so only a full turn is worth one of its own.
-        if (queuedBytes.get() >= TURN_BYTES) {
+        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes)) >= TURN_BYTES) {
             urgentWrite = true;
         }
-        if (urgentWrite || !lingering) {
+        if (urgentWrite || lingerNanos == 0) {
             wake();
         }
     }
 
+    /** Returns when the log has done its last. */
     void stop() {
         stopped = true;
-        Thread owner = thread;
-        if (owner != null) {
-            LockSupport.unpark(owner);
-            try {
-                owner.join();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        }
+        wake();
+        loop.terminationFuture().addListener(_ -> ended.complete(null));
+        ended.join();
     }
 
-    private void enqueue(Queue<Task> queue, Task task) {
-        queuedBytes.addAndGet(task.bytes());
+    private long enqueue(Queue<Task> queue, Task task) {
+        long totalBytes = queuedBytes.addAndGet(task.bytes());
         queue.add(task);
         if (stopped) {
             rejectAll();
         }
+        return totalBytes;
     }
 
     private void wake() {
-        if (asleep) {
-            asleep = false;
-            LockSupport.unpark(thread);
+        if (!turnDue.get() && turnDue.compareAndSet(false, true)) {
+            try {
+                loop.execute(this::turn);
+            } catch (RejectedExecutionException networkClosed) {
+                stopped = true;
+                rejectAll();
+            }
         }
     }
 
-    private void run(LogNode node) {
+    private void turn() {
+        LogNode node = replayed;
+        if (node == null || ended.isDone()) {
+            return;
+        }
+        if (stopped) {
+            end(node);
+            return;
+        }
         try {
-            node.replay();
-            replayed = true;
-            takeTurns(node);
+            work(node, System.nanoTime());
         } catch (RuntimeException | Error e) {
-            // After a failed fsync the kernel may have dropped the pages, and a second one would report success.
-            LOG.error("The log has stopped for good; the node's partitions will move to other replicas", e);
-            failure.complete(e);
-        } finally {
-            stopped = true;
-            node.stop();
-            rejectAll();
+            fail(node, e);
+            return;
+        }
+        turnDue.set(false);
+        boolean more = stopped || !events.isEmpty() || urgentWrite || (lingerNanos == 0 && !writes.isEmpty());
+        if (!more) {
+            wakeAt(lingerNanos > 0 ? roundNanos + lingerNanos : tickAtNanos);
+        } else if (turnDue.compareAndSet(false, true)) {
+            // Unlike a plain task, a scheduled one lets the loop read its sockets first.
+            loop.schedule(this::turn, 0, TimeUnit.NANOSECONDS);
         }
     }
 
-    private void takeTurns(LogNode node) {
-        long tickAtNanos = System.nanoTime();
-        long roundNanos = tickAtNanos;
-        long lingerNanos = 0;
-        int writesThisTick = 0;
-        while (!stopped) {
-            long now = System.nanoTime();
-            runSome(events);
-            // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their
-            // fsyncs.
-            if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
-                urgentWrite = false;
-                roundNanos = now;
-                long waitingBytes = queuedBytes.get();
-                writesThisTick += runSome(writes);
-                if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
-                    urgentWrite = true;
-                }
+    private void work(LogNode node, long now) {
+        runSome(events);
+        // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their fsyncs.
+        if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
+            urgentWrite = false;
+            roundNanos = now;
+            long waitingBytes = queuedBytes.get();
+            writesThisTick += runSome(writes);
+            if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
+                urgentWrite = true;
             }
-            if (now - tickAtNanos >= 0) {
-                tickAtNanos = now + TICK_NANOS;
-                lingerNanos = lingerNanos(writesThisTick);
-                lingering = lingerNanos > 0;
-                writesThisTick = 0;
-                node.tick();
-            }
-            node.finishTurn();
-            sleep(lingering ? roundNanos + lingerNanos : tickAtNanos);
         }
+        if (now - tickAtNanos >= 0) {
+            tickAtNanos = now + TICK_NANOS;
+            lingerNanos = lingerNanos(writesThisTick);
+            writesThisTick = 0;
+            node.tick();
+        }
+        node.finishTurn();
     }
 
     private long lingerNanos(int writesPerTick) {
@@ -188,16 +226,38 @@ final class LogThread implements Executor {
                 throw e;
             }
         }
-        queuedBytes.addAndGet(-bytes);
+        if (ran > 0) {
+            queuedBytes.addAndGet(-bytes);
+        }
         return ran;
     }
 
-    private void sleep(long untilNanos) {
-        asleep = true;
-        if (events.isEmpty() && !urgentWrite && (lingering || writes.isEmpty())) {
-            LockSupport.parkNanos(untilNanos - System.nanoTime());
+    private void wakeAt(long nanos) {
+        if (alarm != null) {
+            if (alarmNanos == nanos && !alarm.isDone()) {
+                return;
+            }
+            alarm.cancel(false);
         }
-        asleep = false;
+        alarmNanos = nanos;
+        alarm = loop.schedule(this::wake, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private void fail(LogNode node, Throwable cause) {
+        // After a failed fsync the kernel may have dropped the pages, and a second one would report success.
+        LOG.error("The log has stopped for good; the node's partitions will move to other replicas", cause);
+        failure.complete(cause);
+        end(node);
+    }
+
+    private void end(LogNode node) {
+        stopped = true;
+        try {
+            node.stop();
+            rejectAll();
+        } finally {
+            ended.complete(null);
+        }
     }
 
     private void rejectAll() {

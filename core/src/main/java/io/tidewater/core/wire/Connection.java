@@ -73,7 +73,7 @@ public final class Connection implements AutoCloseable {
                 fresh -> fresh.pipeline()
                         .addLast(
                                 new FlushConsolidationHandler(256, true),
-                                new Frames.Decoder(Frames.MAX_BYTES),
+                                new FrameReader(Frames.MAX_BYTES),
                                 new Answers()));
         channel = connecting.channel();
         connecting.addListener(result -> {

@@ -42,10 +42,16 @@ public final class Dispatcher<C> {
 
     private final Map<Integer, Route<?, ?, C>> routes = new ConcurrentHashMap<>();
     private final Function<Hello, C> admit;
+    private volatile @Nullable Network lanes;
 
     /** {@code admit} throws a {@link TidewaterException} to turn a caller away. It must verify any node ID. */
     public Dispatcher(Function<Hello, C> admit) {
         this.admit = admit;
+    }
+
+    /** From now on, nodes' connections for a lane with a thread of its own move to that thread of this network. */
+    public void carryLanesOn(Network network) {
+        lanes = network;
     }
 
     public <Q, R> void serve(Method<Q, R> method, Handler<Q, R, C> handler) {
@@ -66,7 +72,7 @@ public final class Dispatcher<C> {
 
     /** Sets up an accepted connection. */
     public void attach(Channel channel) {
-        Frames.Decoder decoder = new Frames.Decoder(Frames.MAX_HELLO_BYTES);
+        FrameReader decoder = new FrameReader(Frames.MAX_HELLO_BYTES);
         channel.pipeline().addLast(new FlushConsolidationHandler(256, true), decoder, new Requests(decoder));
     }
 
@@ -81,12 +87,12 @@ public final class Dispatcher<C> {
     }
 
     private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
-        private final Frames.Decoder decoder;
+        private final FrameReader decoder;
         private @Nullable C caller;
         private boolean fromNode;
         private int openRequests;
 
-        Requests(Frames.Decoder decoder) {
+        Requests(FrameReader decoder) {
             this.decoder = decoder;
         }
 
@@ -135,12 +141,27 @@ public final class Dispatcher<C> {
                 }
                 caller = admitted;
                 decoder.allowFullSize();
-                if (fromNode && hello.heartbeats()) {
-                    Network.moveToHeartbeats(context.channel(), () -> welcome(context));
+                Network home = lanes;
+                if (fromNode && home != null && hello.lane() != null && hello.lane().ownThread != null) {
+                    welcomeOn(home.forLane(hello.lane()), context);
                     return;
                 }
             }
             welcome(context);
+        }
+
+        /** The caller sends nothing until it is welcomed, so no frame is in hand while the connection changes threads. */
+        private void welcomeOn(Network home, ChannelHandlerContext context) {
+            if (home.loops().isShuttingDown()) {
+                context.close();
+                return;
+            }
+            context.deregister()
+                    .addListener(_ -> home.loops().register(context.channel()).addListener(registered -> {
+                        if (registered.isSuccess()) {
+                            welcome(context);
+                        }
+                    }));
         }
 
         private void welcome(ChannelHandlerContext context) {

@@ -2,13 +2,9 @@ package io.tidewater.core.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.CorruptedFrameException;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -31,7 +27,7 @@ final class Frames {
 
     static final Codec<Problem> PROBLEM = Codec.of(Problem.class);
 
-    private static final int MIN_BYTES = 11;
+    static final int MIN_BYTES = 11;
 
     private Frames() {}
 
@@ -53,48 +49,9 @@ final class Frames {
         }
     }
 
-    private static int checksum(ByteBuf bytes, int offset, int length) {
+    static int checksum(ByteBuf bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes.internalNioBuffer(offset, length));
         return (int) crc.getValue();
-    }
-
-    /** Passes on each verified frame from its kind onward. After a damaged one it passes on nothing. */
-    static final class Decoder extends ByteToMessageDecoder {
-        private int maxBytes;
-        private boolean damaged;
-
-        Decoder(int maxBytes) {
-            this.maxBytes = maxBytes;
-        }
-
-        void allowFullSize() {
-            maxBytes = MAX_BYTES;
-        }
-
-        @Override
-        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (damaged) {
-                in.skipBytes(in.readableBytes());
-            }
-            if (in.readableBytes() < 4) {
-                return;
-            }
-            int start = in.readerIndex();
-            int length = in.getInt(start);
-            if (length < MIN_BYTES || length > maxBytes) {
-                damaged = true;
-                throw new CorruptedFrameException(
-                        "its length is %d, outside %d to %d".formatted(length, MIN_BYTES, maxBytes));
-            }
-            if (in.readableBytes() - 4 < length) {
-                return;
-            }
-            if (in.getInt(start + 4) != checksum(in, start + 8, length - 4)) {
-                damaged = true;
-                throw new CorruptedFrameException("its checksum does not match");
-            }
-            out.add(in.skipBytes(8).readRetainedSlice(length - 4));
-        }
     }
 }

@@ -1,5 +1,7 @@
 package io.tidewater.core.wire;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One kind of request. IDs are fixed for good and come in blocks: clients 1 to 99, controller 100, log 200, lake 300,
  * scans 400, SQL 500, views and search 600, watermarks and forwarding 700.
@@ -10,17 +12,20 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
 
     /** Two nodes have a connection for each lane in use, so that big messages do not delay urgent ones. */
     public enum Lane {
-        CONTROL,
-        LOG,
-        BULK,
+        CONTROL(null),
+        BULK(null),
+        /** The log's streams. The log works on this thread too, so records cross no queue on their way. */
+        LOG("log"),
         /** The log's pings. */
-        PING,
-        /** The controller's heartbeats and Raft. */
-        CONTROLLER;
+        PING("log"),
+        /** The controller's heartbeats and Raft, whose silence starts failovers. */
+        CONTROLLER("heartbeats");
 
-        /** Silence on these lanes starts failovers, so at both ends they have threads that serve nothing else. */
-        public boolean carriesHeartbeats() {
-            return this == PING || this == CONTROLLER;
+        /** The thread that carries the lane at both ends and does nothing else, if it has one. */
+        final @Nullable String ownThread;
+
+        Lane(@Nullable String ownThread) {
+            this.ownThread = ownThread;
         }
     }
 

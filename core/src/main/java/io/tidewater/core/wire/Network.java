@@ -2,6 +2,9 @@ package io.tidewater.core.wire;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -17,12 +20,13 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,15 +36,26 @@ import org.jspecify.annotations.Nullable;
 public final class Network implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
-    private static final AttributeKey<Network> LISTENER = AttributeKey.valueOf(Network.class, "listener");
+    /** Netty's default allocator frees and maps memory again for buffers of some hundred KB, and each new page faults. */
+    private static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(
+            true,
+            1,
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            PooledByteBufAllocator.defaultPageSize(),
+            PooledByteBufAllocator.defaultMaxOrder(),
+            PooledByteBufAllocator.defaultSmallCacheSize(),
+            PooledByteBufAllocator.defaultNormalCacheSize(),
+            false);
 
-    private final String name;
+    /** Most frames come whole in one read, and a connection still has to give way after a megabyte. */
+    private static final int MAX_READ_BYTES = 512 << 10;
+
+    private static final int MAX_READS_IN_A_ROW = 2;
+
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
     private final @Nullable SslContext tls;
-
-    /** Guarded by this. */
-    private @Nullable Network heartbeats;
+    private final Map<String, Network> ownThreads = new ConcurrentHashMap<>();
 
     public Network(String name, int threads) {
         this(name, threads, null);
@@ -52,7 +67,6 @@ public final class Network implements AutoCloseable {
     }
 
     private Network(String name, int threads, @Nullable SslContext tls, boolean paced) {
-        this.name = name;
         this.tls = tls;
         ThreadFactory factory = new DefaultThreadFactory(name, true);
         IoHandlerFactory handlers = epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
@@ -79,23 +93,11 @@ public final class Network implements AutoCloseable {
         return loops;
     }
 
-    /** One more thread, for heartbeats alone. It sleeps nearly always, so even a machine with no idle CPU runs it promptly. */
-    public synchronized Network forHeartbeats() {
-        if (heartbeats == null) {
-            heartbeats = new Network("beats-" + name, 1, tls);
-        }
-        return heartbeats;
-    }
-
-    /** Moves an accepted connection to the heartbeats' thread, and goes on there. The caller must be waiting in silence. */
-    static void moveToHeartbeats(Channel channel, Runnable next) {
-        EventLoopGroup target = channel.attr(LISTENER).get().forHeartbeats().loops;
-        channel.deregister()
-                .addListener(_ -> target.register(channel).addListener(registered -> {
-                    if (registered.isSuccess()) {
-                        next.run();
-                    }
-                }));
+    /** The network that carries a lane between nodes: this one, unless the lane has a thread of its own. */
+    public Network forLane(Method.Lane lane) {
+        return lane.ownThread == null
+                ? this
+                : ownThreads.computeIfAbsent(lane.ownThread, name -> new Network(name, 1, tls));
     }
 
     /** Listens, and gives each new connection to {@code setUp}. */
@@ -106,7 +108,6 @@ public final class Network implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, 16_384)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childAttr(LISTENER, this)
                 .childHandler(initializer(setUp))
                 .bind(address)
                 .awaitUninterruptibly();
@@ -137,6 +138,10 @@ public final class Network implements AutoCloseable {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channel.config()
+                        .setAllocator(BUFFERS)
+                        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2 << 10, 16 << 10, MAX_READ_BYTES)
+                                .maxMessagesPerRead(MAX_READS_IN_A_ROW));
                 setUp.accept(channel);
             }
         };
@@ -144,11 +149,7 @@ public final class Network implements AutoCloseable {
 
     @Override
     public void close() {
-        synchronized (this) {
-            if (heartbeats != null) {
-                heartbeats.close();
-            }
-        }
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2_000);
+        ownThreads.values().forEach(Network::close);
     }
 }

@@ -42,6 +42,7 @@ class ConnectionTest {
             }
             return "caller";
         });
+        dispatcher.carryLanesOn(network);
         dispatcher.serve(ECHO, (text, _) -> {
             heard.add(text.value());
             return CompletableFuture.completedFuture(text);
@@ -75,7 +76,9 @@ class ConnectionTest {
     @Test
     void heartbeatsPassWhileEveryOtherThreadIsBusy() {
         Connection connection = new Connection(
-                network.forHeartbeats(), address, Hello.ofNode("n1", "key").forHeartbeats());
+                network.forLane(Method.Lane.CONTROLLER),
+                address,
+                Hello.ofNode("n1", "key").forLane(Method.Lane.CONTROLLER));
         connection.call(FOR_NODES, new Text("first"), 60_000).join();
         CompletableFuture<Void> released = new CompletableFuture<>();
         network.loops().forEach(loop -> loop.execute(released::join));

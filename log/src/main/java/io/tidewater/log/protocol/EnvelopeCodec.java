@@ -1,8 +1,6 @@
 package io.tidewater.log.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.log.protocol.Item.Append;
@@ -64,10 +62,11 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         }
     }
 
-    /** Copies the frame once. The records are views of that copy. */
+    /** Records and snapshots are views of the frame, so the message must be handled before that is released. */
     @Override
     public Envelope decode(ByteBuf frame) {
-        ByteBuf in = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame));
+        ByteBuf in = frame.slice();
+        MemorySegment view = MemorySegment.ofBuffer(in.nioBuffer());
         long incarnation = in.readLong();
         long runId = in.readLong();
         int tag = in.readByte();
@@ -75,10 +74,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 1 -> new Ping(in.readLong(), in.readLong(), in.readBoolean(), readHeaviest(in));
             case 2 -> new Pong(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readHeaviest(in));
             case 3 -> new SessionEnded();
-            case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in));
-            case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in));
-            case 6 -> new Ask(readItems(in));
-            case 7 -> new Tell(readItems(in));
+            case 4 -> new Push(in.readLong(), in.readLong(), in.readLong(), in.readBoolean(), readItems(in, view));
+            case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in, view));
+            case 6 -> new Ask(readItems(in, view));
+            case 7 -> new Tell(readItems(in, view));
             default -> throw new IllegalArgumentException("No log message has tag " + tag);
         };
         return new Envelope(incarnation, runId, message);
@@ -92,8 +91,9 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         }
     }
 
-    private static List<Item> readItems(ByteBuf in) {
-        return readList(in, () -> new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in)));
+    private static List<Item> readItems(ByteBuf in, MemorySegment view) {
+        return readList(
+                in, () -> new Item(new PartitionId(in.readLong(), in.readInt()), in.readInt(), readBody(in, view)));
     }
 
     private static <T> List<T> readList(ByteBuf in, Supplier<T> readOne) {
@@ -130,16 +130,16 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         }
     }
 
-    private static Item.Body readBody(ByteBuf in) {
+    private static Item.Body readBody(ByteBuf in, MemorySegment view) {
         int tag = in.readByte();
         return switch (tag) {
-            case 1 -> new Append(new LogRecord(readBytes(in)));
+            case 1 -> new Append(new LogRecord(readBytes(in, view)));
             case 2 -> new Synced(in.readLong());
             case 3 -> new Durable(readMark(in));
             case 4 -> new Probe(readMark(in));
             case 5 -> new Holds(readSummary(in));
             case 6 -> new Resume(in.readLong(), in.readLong());
-            case 7 -> new Install(readBytes(in));
+            case 7 -> new Install(readBytes(in, view));
             case 8 -> new Refused(in.readInt());
             case 9 -> new Fence();
             case 10 ->
@@ -157,9 +157,9 @@ public final class EnvelopeCodec implements Codec<Envelope> {
         out.writeInt((int) bytes.byteSize()).writeBytes(bytes.asByteBuffer());
     }
 
-    private static MemorySegment readBytes(ByteBuf in) {
+    private static MemorySegment readBytes(ByteBuf in, MemorySegment view) {
         int length = in.readInt();
-        MemorySegment bytes = MemorySegment.ofArray(in.array()).asSlice(in.readerIndex(), length);
+        MemorySegment bytes = view.asSlice(in.readerIndex(), length);
         in.skipBytes(length);
         return bytes;
     }

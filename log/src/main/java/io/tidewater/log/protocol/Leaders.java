@@ -2,7 +2,8 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,7 +16,7 @@ final class Leaders {
     private final Local local;
     private final Partitions partitions;
     private final Map<String, Link> links = new TreeMap<>();
-    private final Set<Leadership> busy = new LinkedHashSet<>();
+    private final Deque<Leadership> busy = new ArrayDeque<>();
     private final Set<Table> progressed = new LinkedHashSet<>();
     private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
     private long seenSynced;
@@ -47,7 +48,7 @@ final class Leaders {
         }
         partition.leadership = leadership;
         partition.owesTail = false;
-        busy.add(leadership);
+        markBusy(leadership);
     }
 
     void onAck(Link link, Message.Ack ack) {
@@ -66,7 +67,10 @@ final class Leaders {
     }
 
     void markBusy(Leadership leadership) {
-        busy.add(leadership);
+        if (!leadership.listedBusy) {
+            leadership.listedBusy = true;
+            busy.addLast(leadership);
+        }
     }
 
     void progressed(Table table) {
@@ -124,13 +128,17 @@ final class Leaders {
     private void advanceBusy() {
         long now = local.now();
         unreplicatedBytes = 0;
-        for (Leadership leadership : new ArrayList<>(busy)) {
+        for (int left = busy.size(); left > 0; left--) {
+            Leadership leadership = busy.removeFirst();
             if (leadership.isBusy()) {
                 leadership.advance();
             }
             if (!leadership.isBusy()) {
-                busy.remove(leadership);
-            } else if (leadership.isServing() && leadership.hasQuorum(now)) {
+                leadership.listedBusy = false;
+                continue;
+            }
+            busy.addLast(leadership);
+            if (leadership.isServing() && leadership.hasQuorum(now)) {
                 unreplicatedBytes += leadership.partition.replica.uncommittedBytes();
             }
         }

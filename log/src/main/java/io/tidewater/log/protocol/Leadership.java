@@ -52,6 +52,9 @@ final class Leadership {
 
     final Partition partition;
 
+    /** Whether it is in the node's list of those with work in hand. */
+    boolean listedBusy;
+
     private final Leaders leaders;
     private final Local local;
     private final Replica replica;
@@ -204,11 +207,9 @@ final class Leadership {
     }
 
     void expireWaiters(long nowMillis) {
-        List<Waiter<?>> expired = waiters.stream()
-                .filter(waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS)
-                .toList();
-        if (!expired.isEmpty()) {
-            waiters.removeIf(waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS);
+        List<Waiter<?>> expired = new ArrayList<>();
+        if (waiters.removeIf(
+                waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS && expired.add(waiter))) {
             abandon(expired, ErrorCode.TIMEOUT, "was not replicated in time");
         }
     }

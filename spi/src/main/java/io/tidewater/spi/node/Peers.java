@@ -1,5 +1,6 @@
 package io.tidewater.spi.node;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.wire.Method;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -18,6 +19,9 @@ public interface Peers {
 
     /** The handler gets the request and the caller's node ID. */
     <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler);
+
+    /** The thread that runs the handlers of the log's lanes. What it sends on them goes straight to the socket. */
+    EventExecutor logLoop();
 
     /** Records a node's native {@code host:port}. The controller's client calls this for voters and members. */
     void locate(String nodeId, String address);

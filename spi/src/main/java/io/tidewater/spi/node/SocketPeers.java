@@ -1,5 +1,6 @@
 package io.tidewater.spi.node;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -53,6 +54,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
         this.hello = Hello.ofNode(nodeId, secret);
         this.network = network;
         this.dispatcher = dispatcher;
+        dispatcher.carryLanesOn(network);
         dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
     }
 
@@ -89,6 +91,11 @@ public final class SocketPeers implements Peers, AutoCloseable {
     @Override
     public <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler) {
         dispatcher.serve(method, (request, caller) -> handler.apply(request, caller.nodeId()));
+    }
+
+    @Override
+    public EventExecutor logLoop() {
+        return network.forLane(Method.Lane.LOG).loops().next();
     }
 
     @Override
@@ -154,10 +161,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
         if (address == null || (last != null && System.nanoTime() - last.atNanos() < REDIAL_NANOS)) {
             return null;
         }
-        boolean beats = line.lane().carriesHeartbeats();
-        Network threads = beats ? network.forHeartbeats() : network;
-        Connection connection =
-                new Connection(threads, Network.parseAddress(address), beats ? hello.forHeartbeats() : hello);
+        Network threads = network.forLane(line.lane());
+        Connection connection = new Connection(threads, Network.parseAddress(address), hello.forLane(line.lane()));
         Dialled fresh = new Dialled(connection, System.nanoTime());
         lines.put(line, fresh);
         fresh.connection()

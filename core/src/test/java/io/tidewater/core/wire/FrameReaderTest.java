@@ -1,0 +1,58 @@
+package io.tidewater.core.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FrameReaderTest {
+    private static final Codec<String> TEXT = Codec.of(String.class);
+
+    private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(false);
+    private final EmbeddedChannel channel = new EmbeddedChannel(new FrameReader(Frames.MAX_BYTES));
+
+    FrameReaderTest() {
+        channel.config().setAllocator(memory);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 3_000, 1 << 20})
+    void framesComeWholeAndInOrderWhereverTheStreamIsCut(int maxReadBytes) {
+        List<String> sent = Stream.of(0, 1, 70, 600_000, 2, 9 * maxReadBytes, 3)
+                .map("x"::repeat)
+                .toList();
+        ByteBuf stream = Unpooled.buffer();
+        sent.forEach(text ->
+                stream.writeBytes(Frames.encode(UnpooledByteBufAllocator.DEFAULT, Frames.ONE_WAY, 1, 0, TEXT, text)));
+
+        for (Random random = new Random(maxReadBytes); stream.isReadable(); ) {
+            int count = Math.min(stream.readableBytes(), 1 + random.nextInt(maxReadBytes));
+            channel.writeInbound(stream.readRetainedSlice(count));
+        }
+
+        assertThat(channel.inboundMessages())
+                .map(frame -> TEXT.decode(((ByteBuf) frame).skipBytes(7)))
+                .isEqualTo(sent);
+    }
+
+    @Test
+    void aClaimedLengthTakesLittleMemoryAndClosingFreesThat() {
+        channel.writeInbound(Unpooled.buffer().writeInt(Frames.MAX_BYTES).writeZero(100));
+        assertThat(usedBytes()).isBetween(1L, 1L << 20);
+
+        channel.close();
+        assertThat(usedBytes()).isZero();
+    }
+
+    private long usedBytes() {
+        return memory.metric().usedDirectMemory() + memory.metric().usedHeapMemory();
+    }
+}
