@@ -32,7 +32,13 @@ final class NodeSettings {
             "0",
             "The memory that budgets are sized for, heap included; 0 means 2.5 times the largest heap");
 
-    static final List<Setting<?>> ALL = List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY);
+    static final Setting<Integer> DIRECT_NODES = Setting.count(
+            "query.direct_nodes",
+            24,
+            "In a cluster of up to this many nodes, a query asks each node itself. In a larger one it asks through relays");
+
+    static final List<Setting<?>> ALL =
+            List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY, DIRECT_NODES);
 
     private final Settings settings;
 

@@ -2,23 +2,20 @@ package io.tidewater.spi.node;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.wire.Method;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import io.tidewater.spi.fanout.Calls;
+import io.tidewater.spi.fanout.Fanout;
 import java.util.function.Consumer;
 
 /**
  * Messages between nodes. Any thread may call. Handlers and the futures' callbacks run on network threads and must not
  * block. A message to this node itself goes straight to the handler, unencoded.
  */
-public interface Peers {
-    /** Fails with a {@code TidewaterException}: the handler's own, or UNAVAILABLE or TIMEOUT with an outcome. */
-    <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis);
-
+public interface Peers extends Calls {
     /** Sends without an answer. One thread's messages on one lane arrive in order, though some may be lost. */
     <Q> void send(String nodeId, Method<Q, ?> method, Q message);
 
-    /** The handler gets the request and the caller's node ID. */
-    <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler);
+    /** For putting one question to many nodes. */
+    Fanout fanout();
 
     /** The thread that runs the handlers of the log's lanes. What it sends on them goes straight to the socket. */
     EventExecutor logLoop();
@@ -28,9 +25,6 @@ public interface Peers {
 
     /** Hears a node's ID when a connection to it breaks or is refused: the first sign of {@code kill -9}. */
     void onDisconnect(Consumer<String> listener);
-
-    /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
-    long silentMillis(String nodeId);
 
     /** Drops the connections to a node that has gone silent, so that the next message opens a fresh one. */
     void reconnect(String nodeId);

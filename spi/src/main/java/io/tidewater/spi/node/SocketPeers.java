@@ -11,6 +11,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Network;
+import io.tidewater.spi.fanout.Fanout;
 import io.tidewater.spi.sql.Access;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     private final Hello hello;
     private final Network network;
     private final Dispatcher<Caller> dispatcher;
+    private final Fanout fanout;
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Probes probes = new Probes(this);
     private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
@@ -56,6 +58,12 @@ public final class SocketPeers implements Peers, AutoCloseable {
         this.dispatcher = dispatcher;
         dispatcher.carryLanesOn(network);
         dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
+        this.fanout = new Fanout(nodeId, this, network.loops());
+    }
+
+    @Override
+    public Fanout fanout() {
+        return fanout;
     }
 
     @Override

@@ -1,0 +1,17 @@
+package io.tidewater.spi.fanout;
+
+import io.tidewater.core.wire.Method;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Calls from one node straight to another, on which a {@link Fanout} is built. */
+public interface Calls {
+    /** Fails with a {@code TidewaterException}: the handler's own, or UNAVAILABLE or TIMEOUT with an outcome. */
+    <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis);
+
+    /** The handler gets the request and the caller's node ID. */
+    <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler);
+
+    /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
+    long silentMillis(String nodeId);
+}

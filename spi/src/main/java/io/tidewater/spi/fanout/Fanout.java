@@ -1,0 +1,192 @@
+package io.tidewater.spi.fanout;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.fanout.FanoutProtocol.Answer;
+import io.tidewater.spi.fanout.FanoutProtocol.Call;
+import io.tidewater.spi.fanout.FanoutProtocol.Question;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a question to many nodes: directly in a small cluster, and through the relays of a {@link Grid} in a large one. A
+ * relay keeps no answer for later, so each is made by its node after the question was asked.
+ *
+ * <p>Any thread may call. Handlers and the futures' callbacks run on network threads and must not block.
+ */
+public final class Fanout {
+    /** The first relay is left this soon, since another is at hand. Later ones get the full time, for all may be slow. */
+    private static final long HEDGE_MILLIS = 250;
+
+    private static final int MAX_RELAYS_TRIED = 3;
+
+    /** A call whose relay fails is made again, so a handler may run more than once. Only one of its answers is given. */
+    public interface Handler<C, P, R> {
+        CompletableFuture<R> handle(C common, P part, String originNodeId);
+    }
+
+    /** Where its counters go. */
+    public interface Gauges {
+        void gauge(String name, String help, DoubleSupplier value);
+    }
+
+    private final String self;
+    private final Traffic traffic = new Traffic();
+    private final Links links;
+    private final Answerer answerer;
+    private volatile Grid grid = Grid.DIRECT;
+
+    public Fanout(String self, Calls peers, ScheduledExecutorService timer) {
+        this.self = self;
+        this.links = new Links(peers, timer, traffic);
+        this.answerer = new Answerer(self, links, timer, traffic);
+        answerer.listenOn(peers);
+    }
+
+    public <C, P, R> void serve(GroupMethod<C, P, R> method, Handler<C, P, R> handler) {
+        answerer.serve(method, handler);
+    }
+
+    /** Tells it the members. With more than {@code maxDirectNodes} of them, it asks through relays. */
+    public void arrange(Collection<Member> members, int maxDirectNodes) {
+        List<String> all = new ArrayList<>();
+        List<String> running = new ArrayList<>();
+        for (Member member : members) {
+            if (member.state() != Member.State.GONE) {
+                all.add(member.id());
+            }
+            if (member.state() == Member.State.UP) {
+                running.add(member.id());
+            }
+        }
+        grid = all.size() <= maxDirectNodes ? Grid.DIRECT : Grid.of(self, all, running);
+    }
+
+    public void publishTo(Gauges metrics) {
+        traffic.publishTo(metrics);
+    }
+
+    /**
+     * Gives a future for each node. One fails with the handler's error, with TIMEOUT, or with UNAVAILABLE if its node is dead
+     * or frozen. A busy node may take until the deadline. This node's own part goes to the handler unencoded.
+     */
+    public <C, P, R> Map<String, CompletableFuture<R>> ask(
+            GroupMethod<C, P, R> method, C common, Map<String, P> partsByNode, Deadline deadline) {
+        Map<String, CompletableFuture<R>> answers = HashMap.newHashMap(partsByNode.size());
+        P own = partsByNode.get(self);
+        if (partsByNode.size() > (own == null ? 0 : 1)) {
+            try {
+                new Asking<>(method, common, deadline).send(partsByNode, answers);
+            } catch (RuntimeException e) {
+                partsByNode.keySet().forEach(node -> answers.put(node, CompletableFuture.failedFuture(e)));
+                return answers;
+            }
+        }
+        if (own != null) {
+            answers.put(
+                    self,
+                    answerer.callLocally(method, common, own)
+                            .copy()
+                            .orTimeout(deadline.remainingMillis(), TimeUnit.MILLISECONDS)
+                            .exceptionallyCompose(
+                                    failure -> CompletableFuture.failedFuture(TidewaterException.from(failure))));
+        }
+        return answers;
+    }
+
+    /** Asks one node, by the same route. */
+    public <C, P, R> CompletableFuture<R> ask(
+            GroupMethod<C, P, R> method, C common, String node, P part, Deadline deadline) {
+        return Objects.requireNonNull(
+                ask(method, common, Map.of(node, part), deadline).get(node));
+    }
+
+    /** One question, on the node that asks it. */
+    private final class Asking<C, P, R> {
+        private final GroupMethod<C, P, R> method;
+        private final Deadline deadline;
+        private final Question question;
+        private final long silenceMillis;
+
+        Asking(GroupMethod<C, P, R> method, C common, Deadline deadline) {
+            this.method = method;
+            this.deadline = deadline;
+            this.question = new Question(
+                    method.id(),
+                    method.shareable(),
+                    self,
+                    deadline.remainingMillis(),
+                    Payloads.encode(method.common(), common));
+            this.silenceMillis = Links.silenceMillis(question.timeoutMillis());
+        }
+
+        void send(Map<String, P> parts, Map<String, CompletableFuture<R>> answers) {
+            Map<Link, List<Link.Outgoing>> bundles = new HashMap<>();
+            parts.forEach((node, part) -> {
+                if (!node.equals(self)) {
+                    Call call = new Call(question, node, Payloads.encode(method.part(), part));
+                    CompletableFuture<R> answer = new CompletableFuture<>();
+                    answers.put(node, answer);
+                    Link relay = relayFor(node);
+                    bundles.computeIfAbsent(
+                                    relay == null ? links.to(node, method.lane()) : relay, _ -> new ArrayList<>())
+                            .add(outgoing(call, relay == null ? MAX_RELAYS_TRIED : 1, answer));
+                }
+            });
+            bundles.forEach(Link::send);
+            links.watch();
+        }
+
+        private Link.Outgoing outgoing(Call call, int attempt, CompletableFuture<R> answer) {
+            CompletableFuture<Answer> carried = new CompletableFuture<>();
+            carried.whenComplete((bytes, failure) -> {
+                try {
+                    if (failure == null) {
+                        answer.complete(Payloads.open(method.answer(), bytes));
+                    } else if (attempt < MAX_RELAYS_TRIED && !deadline.hasPassed()) {
+                        reroute(call, attempt + 1, answer);
+                    } else {
+                        answer.completeExceptionally(failure);
+                    }
+                } catch (RuntimeException e) {
+                    answer.completeExceptionally(e);
+                }
+            });
+            return new Link.Outgoing(
+                    call, attempt == 1 ? Math.min(HEDGE_MILLIS, silenceMillis) : silenceMillis, carried);
+        }
+
+        /** The last attempt is direct, so that no number of failed relays can hide a healthy node. */
+        private void reroute(Call call, int attempt, CompletableFuture<R> answer) {
+            traffic.reroutes.increment();
+            Link relay = attempt == MAX_RELAYS_TRIED ? null : relayFor(call.target());
+            (relay == null ? links.inTree(call.target()) : relay)
+                    .enqueue(outgoing(call, relay == null ? MAX_RELAYS_TRIED : attempt, answer));
+            links.watch();
+        }
+
+        /** Null if the node is to be called directly. */
+        private @Nullable Link relayFor(String node) {
+            for (String relay : grid.relaysFor(node)) {
+                if (relay.equals(self)) {
+                    return null;
+                }
+                Link link = links.inTree(relay);
+                if (!link.isSuspect()) {
+                    return link;
+                }
+            }
+            return null;
+        }
+    }
+}

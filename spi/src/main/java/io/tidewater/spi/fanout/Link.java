@@ -1,0 +1,228 @@
+package io.tidewater.spi.fanout;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.fanout.FanoutProtocol.Answer;
+import io.tidewater.spi.fanout.FanoutProtocol.Call;
+import io.tidewater.spi.fanout.FanoutProtocol.Question;
+import io.tidewater.spi.fanout.FanoutProtocol.Reply;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The calls that this node sends to one neighbour, for itself or for the nodes behind it. A call's future fails only if the
+ * neighbour does: any other failure is an {@link Answer}. Any thread may call.
+ */
+final class Link {
+    /** A neighbour that has been quiet for this long while it owes answers is probed. */
+    static final long QUIET_MILLIS = 50;
+
+    /** A relay sends each child at most one bundle in this time. After a pause, the first call does not wait. */
+    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("fanout.pace", 5));
+
+    private static final long SUSPECT_MILLIS = 2_000;
+
+    /** @param silenceMillis for how long the neighbour may leave a probe unanswered */
+    record Outgoing(Call call, long silenceMillis, CompletableFuture<Answer> answer) {}
+
+    private record Sameness(int methodId, String target, ByteBuffer common, ByteBuffer part) {}
+
+    private final Calls peers;
+    private final String neighbour;
+    private final Method<List<Call>, Reply> bundleMethod;
+    private final Method<Long, Reply> moreMethod;
+    private final ScheduledExecutorService timer;
+    private final Traffic traffic;
+    private final Set<Bundle> open = ConcurrentHashMap.newKeySet();
+    private volatile long quietSinceNanos;
+    private volatile Deadline suspectUntil = Deadline.afterMillis(0);
+
+    // Guarded by this.
+    private List<Outgoing> waiting = new ArrayList<>();
+    private final Map<Sameness, Outgoing> shareable = new HashMap<>();
+    private long waitingBytes;
+    private long sentNanos = System.nanoTime() - PACE_NANOS;
+
+    Link(Calls peers, String neighbour, Method.Lane lane, ScheduledExecutorService timer, Traffic traffic) {
+        this.peers = peers;
+        this.neighbour = neighbour;
+        this.bundleMethod = FanoutProtocol.bundle(lane);
+        this.moreMethod = FanoutProtocol.more(lane);
+        this.timer = timer;
+        this.traffic = traffic;
+    }
+
+    /** Whether the neighbour has lately failed a call. */
+    boolean isSuspect() {
+        return !suspectUntil.hasPassed();
+    }
+
+    /** Sends the calls now, as one message. */
+    void send(List<Outgoing> calls) {
+        if (open.isEmpty()) {
+            quietSinceNanos = System.nanoTime();
+        }
+        new Bundle(calls).send();
+    }
+
+    /** Sends the call with whichever others come within the pace. */
+    void enqueue(Outgoing outgoing) {
+        synchronized (this) {
+            if (share(outgoing)) {
+                return;
+            }
+            waiting.add(outgoing);
+            waitingBytes +=
+                    outgoing.call().question().common().length + outgoing.call().part().length;
+            long delayNanos = sentNanos + PACE_NANOS - System.nanoTime();
+            if (waitingBytes < FanoutProtocol.FULL_BYTES && (waiting.size() > 1 || delayNanos > 0)) {
+                if (waiting.size() == 1) {
+                    timer.schedule(this::flush, delayNanos, TimeUnit.NANOSECONDS);
+                }
+                return;
+            }
+        }
+        flush();
+    }
+
+    /**
+     * Gives up the calls whose patience a frozen neighbour has used up. A busy one answers probes on its network thread.
+     *
+     * @return whether it still owes any answer
+     */
+    boolean checkSilence() {
+        if (!open.isEmpty() && System.nanoTime() - quietSinceNanos >= TimeUnit.MILLISECONDS.toNanos(QUIET_MILLIS)) {
+            long silentMillis = peers.silentMillis(neighbour);
+            if (silentMillis > 0) {
+                open.forEach(bundle -> bundle.giveUp(silentMillis));
+            }
+        }
+        synchronized (this) {
+            return !open.isEmpty() || !waiting.isEmpty();
+        }
+    }
+
+    /** Only a call that has not left yet is shared, so its answer is newer than every question that gets it. */
+    private boolean share(Outgoing outgoing) {
+        Call call = outgoing.call();
+        Question question = call.question();
+        if (!question.shareable()) {
+            return false;
+        }
+        Outgoing first = shareable.putIfAbsent(
+                new Sameness(
+                        question.methodId(),
+                        call.target(),
+                        ByteBuffer.wrap(question.common()),
+                        ByteBuffer.wrap(call.part())),
+                outgoing);
+        if (first == null || first.silenceMillis() != outgoing.silenceMillis()) {
+            return false;
+        }
+        first.answer().whenComplete((answer, failure) -> {
+            if (failure == null) {
+                outgoing.answer().complete(answer);
+            } else {
+                outgoing.answer().completeExceptionally(failure);
+            }
+        });
+        return true;
+    }
+
+    private void flush() {
+        List<Outgoing> calls;
+        synchronized (this) {
+            calls = waiting;
+            waiting = new ArrayList<>();
+            shareable.clear();
+            waitingBytes = 0;
+            sentNanos = System.nanoTime();
+        }
+        if (!calls.isEmpty()) {
+            send(calls);
+        }
+    }
+
+    private final class Bundle {
+        private final List<Outgoing> calls;
+        private final List<Call> message;
+        private final Deadline deadline;
+
+        Bundle(List<Outgoing> calls) {
+            this.calls = calls;
+            this.message = new ArrayList<>(calls.size());
+            int timeoutMillis = 1;
+            for (Outgoing outgoing : calls) {
+                message.add(outgoing.call());
+                timeoutMillis =
+                        Math.max(timeoutMillis, outgoing.call().question().timeoutMillis());
+            }
+            this.deadline = Deadline.afterMillis(timeoutMillis);
+        }
+
+        void send() {
+            open.add(this);
+            traffic.countBundle(message);
+            await(peers.call(neighbour, bundleMethod, message, deadline.remainingMillis()));
+        }
+
+        void giveUp(long silentMillis) {
+            boolean waits = false;
+            for (Outgoing outgoing : calls) {
+                if (outgoing.silenceMillis() < silentMillis
+                        && !outgoing.answer().isDone()) {
+                    suspectUntil = Deadline.afterMillis(SUSPECT_MILLIS);
+                    outgoing.answer()
+                            .completeExceptionally(
+                                    Problem.of(ErrorCode.UNAVAILABLE, "Node %s stopped answering".formatted(neighbour))
+                                            .withOutcome(Outcome.UNKNOWN)
+                                            .toException());
+                }
+                waits |= !outgoing.answer().isDone();
+            }
+            if (!waits) {
+                open.remove(this);
+            }
+        }
+
+        private void await(CompletableFuture<Reply> next) {
+            next.whenComplete((reply, failure) -> {
+                if (failure == null) {
+                    take(reply);
+                } else {
+                    fail(failure);
+                }
+            });
+        }
+
+        private void take(Reply reply) {
+            quietSinceNanos = System.nanoTime();
+            traffic.countReply(reply);
+            if (reply.ticket() == FanoutProtocol.NO_MORE) {
+                open.remove(this);
+            } else {
+                await(peers.call(neighbour, moreMethod, reply.ticket(), Math.max(1, deadline.remainingMillis())));
+            }
+            reply.answers().forEach(one -> calls.get(one.index()).answer().complete(one.answer()));
+        }
+
+        private void fail(Throwable failure) {
+            open.remove(this);
+            if (!deadline.hasPassed()) {
+                suspectUntil = Deadline.afterMillis(SUSPECT_MILLIS);
+            }
+            calls.forEach(outgoing -> outgoing.answer().completeExceptionally(failure));
+        }
+    }
+}

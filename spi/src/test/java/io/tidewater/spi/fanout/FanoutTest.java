@@ -1,0 +1,200 @@
+package io.tidewater.spi.fanout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Forty nodes on real sockets, in eight groups. */
+class FanoutTest {
+    private static final Codec<String> TEXT = Codec.of(String.class);
+    private static final GroupMethod<String, String, String> ECHO = new GroupMethod<>(900, "echo", TEXT, TEXT, TEXT);
+    private static final GroupMethod<String, String, Long> CLOCK =
+            new GroupMethod<>(901, "clock", Method.Lane.CONTROL, TEXT, TEXT, Codec.of(Long.class), true);
+    private static final Method<Empty, Empty> FREEZE =
+            Method.of(902, "freeze", Method.Lane.LOG, Empty.class, Empty.class);
+    private static final List<String> IDS = idsOf(40);
+    private static final String ASKER = "n0";
+
+    private final Map<String, LoopbackNode> nodes = new TreeMap<>();
+    private final CompletableFuture<Empty> frozen = new CompletableFuture<>();
+    private final CompletableFuture<Empty> thawed = new CompletableFuture<>();
+    private final CompletableFuture<String> late = new CompletableFuture<>();
+    private final AtomicLong clock = new AtomicLong();
+    private final AtomicInteger clockReadings = new AtomicInteger();
+
+    @BeforeEach
+    void start() {
+        List<Member> members = IDS.stream()
+                .map(id -> new Member(id, 1, "", "", "", Set.of(), Member.State.UP, true))
+                .toList();
+        for (String id : IDS) {
+            nodes.put(id, new LoopbackNode(id, Path.of(id), Map.of()));
+            fanoutOf(id).arrange(members, 8);
+            fanoutOf(id).serve(ECHO, (common, part, origin) -> switch (part) {
+                case "late" -> late;
+                case "fail" -> throw new TidewaterException(ErrorCode.POSITION_LOST, "lost on " + id);
+                case "large" -> CompletableFuture.completedFuture(id.repeat(100_000));
+                default -> CompletableFuture.completedFuture(String.join(" ", common, part, origin, id));
+            });
+            fanoutOf(id).serve(CLOCK, (_, _, _) -> {
+                clockReadings.incrementAndGet();
+                return CompletableFuture.completedFuture(clock.get());
+            });
+            node(id).context().peers().serve(FREEZE, (_, _) -> {
+                frozen.complete(Empty.VALUE);
+                return CompletableFuture.completedFuture(thawed.join());
+            });
+        }
+        LoopbackNode.introduce(nodes.values());
+    }
+
+    @AfterEach
+    void stop() {
+        thawed.complete(Empty.VALUE);
+        nodes.values().parallelStream().forEach(LoopbackNode::close);
+    }
+
+    @Test
+    void eachNodeAnswersItsOwnPartAndLearnsWhoAsked() {
+        assertEchoes(echo(Function.identity()), Set.of());
+    }
+
+    @Test
+    void aFailureOrALateAnswerHoldsUpNoOther() {
+        var answers = echo(id -> id.equals("n7") ? "late" : id.equals("n8") ? "fail" : id);
+        assertEchoes(answers, Set.of("n7", "n8"));
+        assertThat(failureOf(answers, "n8").problem().message()).isEqualTo("lost on n8");
+        assertThat(failureOf(answers, "n8").code()).isEqualTo(ErrorCode.POSITION_LOST);
+        assertThat(answers.get("n7")).isNotDone();
+        late.complete("at last");
+        assertThat(Objects.requireNonNull(answers.get("n7")).join()).isEqualTo("at last");
+    }
+
+    @Test
+    void answersThatFillSeveralMessagesAllArrive() {
+        echo(_ -> "large").forEach((id, answer) -> assertThat(answer.join()).isEqualTo(id.repeat(100_000)));
+    }
+
+    @Test
+    void aDeadRelayCostsOnlyItsOwnAnswer() {
+        String relay = someRelay();
+        assertEchoes(echo(Function.identity()), Set.of());
+        node(relay).close();
+        var answers = echo(Function.identity());
+        assertEchoes(answers, Set.of(relay));
+        assertThat(failureOf(answers, relay).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aFrozenRelayCostsOnlyItsOwnAnswer() {
+        String relay = someRelay();
+        node(ASKER).context().peers().call(relay, FREEZE, Empty.VALUE, 30_000);
+        frozen.join();
+        var answers = echo(Function.identity());
+        assertEchoes(answers, Set.of(relay));
+        assertThat(failureOf(answers, relay).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aSharedAnswerIsNeverOlderThanItsQuestion() {
+        Map<String, String> everyone = IDS.stream().collect(Collectors.toMap(Function.identity(), _ -> ""));
+        List<CompletableFuture<Boolean>> fresh = new ArrayList<>();
+        for (int question = 0; question < 400; question++) {
+            long askedAt = clock.incrementAndGet();
+            fanoutOf(IDS.get(question % 4))
+                    .ask(CLOCK, "", everyone, Deadline.afterMillis(30_000))
+                    .values()
+                    .forEach(answer -> fresh.add(answer.thenApply(time -> time >= askedAt)));
+        }
+        assertThat(fresh).allMatch(CompletableFuture::join);
+        assertThat(clockReadings.get()).isLessThan(fresh.size());
+    }
+
+    @Test
+    void aNodeHasFewRelaysAndKeepsThemWhenAZoneIsLost() {
+        List<String> members = idsOf(1_000);
+        List<String> survivors = IntStream.range(0, 1_000)
+                .filter(index -> index % 3 != 1)
+                .mapToObj(members::get)
+                .toList();
+        Grid before = Grid.of(ASKER, members, members);
+        Grid after = Grid.of(ASKER, members, survivors);
+        assertThat(members.stream().map(id -> before.relaysFor(id).getFirst()).distinct())
+                .hasSize(32);
+        for (String id : members) {
+            assertThat(survivors).containsAll(after.relaysFor(id));
+            assertThat(before.relaysFor(id)).containsAll(after.relaysFor(id));
+            if (survivors.contains(before.relaysFor(id).getFirst())) {
+                assertThat(after.relaysFor(id).getFirst())
+                        .isEqualTo(before.relaysFor(id).getFirst());
+            }
+        }
+    }
+
+    private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
+        Map<String, String> parts = new HashMap<>();
+        IDS.forEach(id -> parts.put(id, partOf.apply(id)));
+        return fanoutOf(ASKER).ask(ECHO, "hello", parts, Deadline.afterMillis(30_000));
+    }
+
+    private static void assertEchoes(Map<String, CompletableFuture<String>> answers, Set<String> except) {
+        assertThat(answers.keySet()).containsExactlyInAnyOrderElementsOf(IDS);
+        answers.forEach((id, answer) -> {
+            if (!except.contains(id)) {
+                assertThat(answer.join()).isEqualTo(String.join(" ", "hello", id, ASKER, id));
+            }
+        });
+    }
+
+    private static TidewaterException failureOf(Map<String, CompletableFuture<String>> answers, String id) {
+        return TidewaterException.from(
+                Objects.requireNonNull(answers.get(id)).handle((_, e) -> e).join());
+    }
+
+    /** The asker's first choice for a group of several other nodes. */
+    private static String someRelay() {
+        Grid grid = Grid.of(ASKER, IDS, IDS);
+        return IDS.stream()
+                .map(grid::relaysFor)
+                .filter(group -> group.size() > 3 && !group.contains(ASKER))
+                .findFirst()
+                .orElseThrow()
+                .getFirst();
+    }
+
+    private static List<String> idsOf(int count) {
+        return IntStream.range(0, count).mapToObj(index -> "n" + index).toList();
+    }
+
+    private LoopbackNode node(String id) {
+        return Objects.requireNonNull(nodes.get(id));
+    }
+
+    private Fanout fanoutOf(String id) {
+        return node(id).context().peers().fanout();
+    }
+}
