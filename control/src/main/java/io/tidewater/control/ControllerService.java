@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A voter's service to the nodes: it runs a {@link Leadership} whenever Raft makes it leader, and else points to one. */
 final class ControllerService implements AutoCloseable {
+    /** Ratis says when this voter's role changes, but not when its log has been applied that far. */
+    private static final long FOLLOWER_TICK_MILLIS = 100;
+
     private final NodeContext context;
     private final List<String> voters;
     private final Timing timing;
@@ -69,7 +72,7 @@ final class ControllerService implements AutoCloseable {
         });
         peers.onDisconnect(this::syncSoon);
 
-        thread.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        thread.execute(this::keepTicking);
         return voter.start();
     }
 
@@ -83,6 +86,15 @@ final class ControllerService implements AutoCloseable {
         thread.execute(this::resign);
         thread.close();
         voter.close();
+    }
+
+    private void keepTicking() {
+        try {
+            tick();
+        } finally {
+            long pauseMillis = leadership == null ? FOLLOWER_TICK_MILLIS : Controller.TICK_MILLIS;
+            thread.schedule(this::keepTicking, pauseMillis, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void tick() {

@@ -4,15 +4,13 @@ import io.tidewater.control.leader.Controller;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.raft.LeaderWatch;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
@@ -81,13 +79,14 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
                 "controller_syncs_total", "Heartbeats and news that it sent as the controller's leader");
         syncBytes = metrics.counter("controller_sync_bytes_total", "Bytes of news in those");
         controller = new Controller(state, voters, timing, inDoubt, this, nowMillis());
-        if (term.predecessor() != null) {
-            // It gets a short chance to answer, in case only its Raft thread was slow.
+        LeaderWatch.Loss predecessor = term.predecessor();
+        if (predecessor != null) {
+            // It gets a short chance to answer, in case only the other voters could not reach it.
             long latestMillis = nowMillis() - timing.failureTimeoutMillis() * 4 / 5;
             controller.noteSilence(
-                    term.predecessor(),
-                    Math.max(TimeUnit.NANOSECONDS.toMillis(term.silentSinceNanos()), latestMillis),
-                    term.predecessorRefused());
+                    predecessor.leader(),
+                    Math.max(predecessor.silentSinceMillis(), latestMillis),
+                    predecessor.refused());
         }
         keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
     }
@@ -170,12 +169,7 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
                             if (failure == null) {
                                 current.answered(member, report);
                             } else {
-                                Problem problem =
-                                        TidewaterException.from(failure).problem();
-                                current.failed(
-                                        member,
-                                        problem.code() == ErrorCode.UNAVAILABLE
-                                                && problem.outcome() == Outcome.NOT_WRITTEN);
+                                current.failed(member, ControlProtocol.isRefusal(failure));
                             }
                         }),
                         around.thread());

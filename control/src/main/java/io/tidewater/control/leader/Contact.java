@@ -1,5 +1,7 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.protocol.Patience;
 import io.tidewater.control.protocol.Report;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,12 @@ final class Contact {
 
     private static final long FORGIVE_AFTER_MILLIS = 120_000;
 
+    /** A first answer needs a new connection, which both ends make on busy threads, and many at a time. */
+    private static final int FIRST_ANSWER_TIMEOUTS = 5;
+
     final long runId;
+    private final Timing timing;
+    private final Patience patience;
 
     private @Nullable Report report;
     private boolean down;
@@ -28,11 +35,15 @@ final class Contact {
     private boolean wanted = true;
     private boolean failed;
     private boolean suspected;
+    private boolean everAnswered;
+    private boolean referred;
     private long sentAtMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long refusedAtMillis = NEVER;
 
-    Contact(long runId, boolean down, @Nullable Contact previousRun, long nowMillis) {
+    Contact(long runId, boolean down, @Nullable Contact previousRun, Timing timing, long nowMillis) {
+        this.timing = timing;
+        this.patience = new Patience(timing.failureTimeoutMillis());
         this.runId = runId;
         this.down = down;
         this.changedAtMillis = nowMillis;
@@ -53,8 +64,18 @@ final class Contact {
         return down && nowMillis - changedAtMillis >= millis;
     }
 
-    boolean isSteady(Timing timing, long nowMillis) {
+    boolean isSteady(long nowMillis) {
         return report != null && nowMillis - changedAtMillis >= timing.steadyAfterMillis() << Math.max(0, relapses - 1);
+    }
+
+    /** How much longer than the timeout its late answers have earned it. */
+    long extraMillis(long nowMillis) {
+        return patience.millis(nowMillis) - timing.failureTimeoutMillis();
+    }
+
+    /** Whether it was last sent to another node for its news, and has not got any yet. */
+    boolean wasReferredInVain() {
+        return referred;
     }
 
     boolean isInFlight() {
@@ -83,17 +104,20 @@ final class Contact {
         return !inFlight && nowMillis - sentAtMillis >= gapMillis;
     }
 
-    void sent(long nowMillis) {
+    void sent(ControlProtocol.Sync sync, long nowMillis) {
+        referred |= sync.source() != null;
         inFlight = true;
         wanted = false;
         sentAtMillis = nowMillis;
-        silentSince(nowMillis);
+        if (unansweredSinceMillis == NEVER) {
+            unansweredSinceMillis = nowMillis;
+        }
     }
 
+    /** It has left this voter unanswered since before this leadership, on a connection that was open. */
     void silentSince(long millis) {
-        if (unansweredSinceMillis == NEVER) {
-            unansweredSinceMillis = millis;
-        }
+        everAnswered = true;
+        unansweredSinceMillis = millis;
     }
 
     /** Its connections were being refused before this leader took over, so one more refusal settles it. */
@@ -118,6 +142,11 @@ final class Contact {
             down = false;
             changedAtMillis = nowMillis;
         }
+        if (everAnswered) {
+            patience.noteAnswer(nowMillis - unansweredSinceMillis, nowMillis);
+        }
+        referred &= report != null && answer.version() == report.version();
+        everAnswered = true;
         report = answer;
         failed = false;
         suspected = false;
@@ -125,7 +154,6 @@ final class Contact {
         refusedAtMillis = NEVER;
     }
 
-    /** {@code refused} means that nothing was listening, which needs no timeout to be believed. */
     void failed(boolean refused, long nowMillis) {
         inFlight = false;
         failed = true;
@@ -138,9 +166,14 @@ final class Contact {
         }
     }
 
-    void checkSilence(Timing timing, long nowMillis) {
-        long patienceMillis = timing.failureTimeoutMillis() / (suspected ? 2 : 1);
-        if (unansweredSinceMillis != NEVER && nowMillis - unansweredSinceMillis >= patienceMillis) {
+    /** {@code sharedExtraMillis} is what other nodes' late answers have earned for all. */
+    void checkSilence(long sharedExtraMillis, long nowMillis) {
+        if (down || unansweredSinceMillis == NEVER) {
+            return;
+        }
+        long timeoutMillis = timing.failureTimeoutMillis();
+        long baseMillis = suspected ? timeoutMillis / 2 : timeoutMillis * (everAnswered ? 1 : FIRST_ANSWER_TIMEOUTS);
+        if (nowMillis - unansweredSinceMillis >= baseMillis + Math.max(sharedExtraMillis, extraMillis(nowMillis))) {
             goDown(nowMillis);
         }
     }

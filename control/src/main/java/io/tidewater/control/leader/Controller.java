@@ -182,10 +182,9 @@ public final class Controller {
         Proposal proposal = Objects.requireNonNull(inFlight);
         inFlight = null;
         if (proposal.change().version() != state.version()) {
-            state = proposal.change().applyTo(state);
             waitingFor = proposal.adopting() ? null : waitingFor;
             unbalanced = true;
-            roster.committed(proposal.bytes(), state);
+            state = roster.committed(proposal.change(), proposal.bytes());
         }
         requests.committed(state.version());
         proposal.waiters().forEach(waiter -> waiter.complete(state));

@@ -34,6 +34,7 @@ public final class Rehearsal implements Controller.Effects {
                     Report report = new Report(
                             member.runId(),
                             controller.state().version(),
+                            false,
                             true,
                             false,
                             false,

@@ -4,8 +4,10 @@ import io.tidewater.control.plan.Health;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Feed;
 import io.tidewater.spi.cluster.Member;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,23 +27,19 @@ import org.jspecify.annotations.Nullable;
  * next sync forward, and a suspect gets less time to answer it.
  */
 final class Roster implements Health {
-    /** A cut between two nodes counts once it has been reported for this long. */
-    private static final long CUT_AFTER_MILLIS = 250;
-
     private static final long ARRIVAL_MILLIS = 2_000;
     /** The leader is called far more often than this, so a longer gap means that it was paused itself. */
     private static final long OWN_PAUSE_MILLIS = 150;
-    /** Whole states go to few nodes at a time, so that a storm of registrations cannot delay heartbeats. */
-    private static final int MAX_WHOLE_TRANSFERS = 16;
+    /** When one node in this many answers late, the cause is likely shared, and all get the time that those have earned. */
+    private static final int SHARED_ONE_IN = 20;
 
     private final Timing timing;
     private final Controller.Effects effects;
     private final Feed feed;
+    private final Dispatch dispatch;
     private final NavigableMap<String, Contact> contacts = new TreeMap<>();
-    /** By reporter, its suspects and when it first named each. */
-    private final Map<String, Map<String, Long>> suspicions = new HashMap<>();
+    private final Suspicions suspicions = new Suspicions();
 
-    private final Set<String> gettingWhole = new HashSet<>();
     /** Runs that have just registered, and so are known to be alive before their first report. */
     private final Set<String> newcomers = new HashSet<>();
 
@@ -51,6 +49,8 @@ final class Roster implements Health {
     private ControlState state;
     private long nowMillis;
     private long arrivedAtMillis;
+    private long caughtUpPublishedAtMillis;
+    private long sharedExtraMillis;
     private boolean changed = true;
 
     Roster(ControlState state, Timing timing, Controller.Effects effects, long nowMillis) {
@@ -58,7 +58,9 @@ final class Roster implements Health {
         this.timing = timing;
         this.effects = effects;
         this.feed = new Feed(state);
+        this.dispatch = new Dispatch(feed, nowMillis);
         this.nowMillis = nowMillis;
+        this.caughtUpPublishedAtMillis = nowMillis;
         this.arrivedAtMillis = nowMillis;
         followMembers();
     }
@@ -71,17 +73,18 @@ final class Roster implements Health {
         nowMillis = millis;
     }
 
-    void committed(byte[] change, ControlState next) {
-        state = next;
+    /** Returns the state after the change. */
+    ControlState committed(Change change, byte[] encoded) {
+        state = feed.take(change, encoded);
         loads.clear();
-        feed.add(change, next);
         followMembers();
         syncAll();
+        return state;
     }
 
     /** A run's registration is being recorded. */
     void admit(Member member) {
-        contacts.put(member.id(), new Contact(member.runId(), false, contacts.get(member.id()), nowMillis));
+        contacts.put(member.id(), new Contact(member.runId(), false, contacts.get(member.id()), timing, nowMillis));
         forget(member.id());
         newcomers.add(member.id());
         arrivedAtMillis = nowMillis;
@@ -98,9 +101,10 @@ final class Roster implements Health {
     }
 
     void syncAll() {
+        shareExtraTime();
         contacts.forEach((nodeId, contact) -> {
             boolean wasDown = contact.isDown();
-            contact.checkSilence(timing, nowMillis);
+            contact.checkSilence(sharedExtraMillis, nowMillis);
             noteVerdict(nodeId, contact, wasDown);
             syncIfDue(nodeId, contact);
         });
@@ -132,6 +136,9 @@ final class Roster implements Health {
                     || !report.exhausted().isEmpty();
             if (report.load() != null && report.version() == state.version()) {
                 loads.put(nodeId, report.load());
+            }
+            if (before != null && report.version() > before.version()) {
+                dispatch.offer(Objects.requireNonNull(state.members().get(nodeId)), report.version());
             }
             noteSuspects(nodeId, report.suspects());
             syncIfDue(nodeId, contact);
@@ -170,6 +177,8 @@ final class Roster implements Health {
                 .filter(report -> report != null && report.impaired())
                 .count();
         boolean relievesImpaired = 3 * impaired <= contacts.size();
+        boolean publishes = nowMillis - caughtUpPublishedAtMillis >= Timing.publishCaughtUpMillis(contacts.size());
+        caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
         draft.members().replaceAll((nodeId, member) -> {
             Contact contact = contacts.get(nodeId);
             if (contact == null || member.state() == Member.State.GONE) {
@@ -182,7 +191,10 @@ final class Roster implements Health {
             boolean leaving = report.leaving()
                     || (report.impaired() && relievesImpaired)
                     || draft.ledger().draining().contains(nodeId);
-            return Members.with(member, leaving ? Member.State.LEAVING : Member.State.UP, report.caughtUp());
+            return Members.with(
+                    member,
+                    leaving ? Member.State.LEAVING : Member.State.UP,
+                    publishes ? report.caughtUp() : member.caughtUp());
         });
     }
 
@@ -218,7 +230,18 @@ final class Roster implements Health {
 
     @Override
     public boolean isSteady(String nodeId) {
-        return matches(nodeId, contact -> contact.isSteady(timing, nowMillis));
+        return matches(nodeId, contact -> contact.isSteady(nowMillis));
+    }
+
+    @Override
+    public boolean isCaughtUp(String nodeId) {
+        return matches(
+                nodeId, contact -> contact.report() != null && contact.report().caughtUp());
+    }
+
+    @Override
+    public boolean isStrained(String nodeId) {
+        return extraMillis(nodeId) > timing.failureTimeoutMillis() / 2;
     }
 
     @Override
@@ -228,7 +251,8 @@ final class Roster implements Health {
 
     @Override
     public boolean areCut(String nodeId, String otherId) {
-        return hasLongSuspected(nodeId, otherId) || hasLongSuspected(otherId, nodeId);
+        return !suspicions.isEmpty()
+                && suspicions.showCut(nodeId, otherId, nowMillis - Math.max(extraMillis(nodeId), extraMillis(otherId)));
     }
 
     @Override
@@ -236,9 +260,19 @@ final class Roster implements Health {
         return nowMillis - arrivedAtMillis < ARRIVAL_MILLIS;
     }
 
-    private boolean hasLongSuspected(String reporter, String suspect) {
-        Long sinceMillis = suspicions.getOrDefault(reporter, Map.of()).get(suspect);
-        return sinceMillis != null && nowMillis - sinceMillis >= CUT_AFTER_MILLIS;
+    private long extraMillis(String nodeId) {
+        Contact contact = contacts.get(nodeId);
+        return Math.max(sharedExtraMillis, contact == null ? 0 : contact.extraMillis(nowMillis));
+    }
+
+    private void shareExtraTime() {
+        long[] earned = contacts.values().stream()
+                .mapToLong(contact -> contact.extraMillis(nowMillis))
+                .filter(millis -> millis > 0)
+                .sorted()
+                .toArray();
+        int needed = Math.max(2, contacts.size() / SHARED_ONE_IN);
+        sharedExtraMillis = earned.length < needed ? 0 : earned[earned.length - needed];
     }
 
     private boolean matches(String nodeId, Predicate<Contact> condition) {
@@ -248,11 +282,7 @@ final class Roster implements Health {
 
     private @Nullable Contact awaited(String nodeId, long runId) {
         Contact contact = contacts.get(nodeId);
-        if (contact == null || contact.runId != runId || !contact.isInFlight()) {
-            return null;
-        }
-        gettingWhole.remove(nodeId);
-        return contact;
+        return contact != null && contact.runId == runId && contact.isInFlight() ? contact : null;
     }
 
     private void followMembers() {
@@ -266,15 +296,15 @@ final class Roster implements Health {
         state.members().forEach((nodeId, member) -> {
             if (member.state() != Member.State.GONE) {
                 contacts.computeIfAbsent(
-                        nodeId, _ -> new Contact(member.runId(), member.state() == Member.State.DOWN, null, nowMillis));
+                        nodeId,
+                        _ -> new Contact(member.runId(), member.state() == Member.State.DOWN, null, timing, nowMillis));
             }
         });
     }
 
     private void forget(String nodeId) {
         newcomers.remove(nodeId);
-        gettingWhole.remove(nodeId);
-        suspicions.remove(nodeId);
+        suspicions.forgetSaidBy(nodeId);
     }
 
     private void noteVerdict(String nodeId, Contact contact, boolean wasDown) {
@@ -282,40 +312,44 @@ final class Roster implements Health {
             changed = true;
             forget(nodeId);
             // What was said of it while it was down tells nothing about the links between living nodes.
-            suspicions.values().forEach(suspects -> suspects.remove(nodeId));
+            suspicions.forgetSaidOf(nodeId);
         }
     }
 
     private void noteSuspects(String reporter, List<String> suspects) {
-        Map<String, Long> before = suspicions.getOrDefault(reporter, Map.of());
-        Map<String, Long> after = new HashMap<>();
-        for (String suspect : suspects) {
-            if (!isDown(suspect)) {
-                after.put(suspect, before.getOrDefault(suspect, nowMillis));
-                if (!before.containsKey(suspect)) {
-                    Objects.requireNonNull(contacts.get(suspect)).suspect();
-                    syncSoon(suspect);
-                }
-            }
+        List<String> living =
+                suspects.stream().filter(suspect -> !isDown(suspect)).toList();
+        for (String suspect : suspicions.replace(reporter, living, nowMillis)) {
+            Objects.requireNonNull(contacts.get(suspect)).suspect();
+            syncSoon(suspect);
         }
-        suspicions.compute(reporter, (_, _) -> after.isEmpty() ? null : after);
     }
 
     private void syncIfDue(String nodeId, Contact contact) {
-        Member member = state.members().get(nodeId);
+        Report report = contact.report();
+        boolean behind = report != null && report.version() < state.version() && !report.applying();
+        long heartbeatMillis = Timing.heartbeatMillis(contacts.size());
+        Member member = contact.isDue(behind, heartbeatMillis, nowMillis)
+                ? state.members().get(nodeId)
+                : null;
         if (member == null || member.runId() != contact.runId) {
             return;
         }
-        Report report = contact.report();
-        long version = report == null ? state.version() : report.version();
-        boolean whole = feed.needsWhole(version);
-        boolean behind = version < state.version() && (!whole || gettingWhole.size() < MAX_WHOLE_TRANSFERS);
-        if (contact.isDue(behind, Timing.heartbeatMillis(contacts.size()), nowMillis)) {
-            if (behind && whole) {
-                gettingWhole.add(nodeId);
-            }
-            contact.sent(nowMillis);
-            effects.sync(member, new ControlProtocol.Sync(member.runId(), behind ? feed.since(version) : List.of()));
+        ControlProtocol.Sync sync = report == null || !behind
+                ? null
+                : dispatch.news(member, report.version(), contact.wasReferredInVain(), this::isFitToServe, nowMillis);
+        if (sync == null && contact.isDue(false, heartbeatMillis, nowMillis)) {
+            sync = ControlProtocol.Sync.carrying(List.of(), member.runId());
         }
+        if (sync != null) {
+            contact.sent(sync, nowMillis);
+            effects.sync(member, sync);
+        }
+    }
+
+    /** Voters have enough to do, and one of them is the leader. */
+    private boolean isFitToServe(Member source) {
+        return !source.roles().contains(Member.Role.CONTROLLER)
+                && matches(source.id(), contact -> contact.runId == source.runId() && !contact.isDown());
     }
 }

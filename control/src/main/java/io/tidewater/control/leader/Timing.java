@@ -8,7 +8,12 @@ package io.tidewater.control.leader;
 public record Timing(long failureTimeoutMillis, long replaceAfterMillis, long steadyAfterMillis) {
     /** Heartbeats slow down as the cluster grows, so that the leader sends at most 1,000 a second. */
     public static long heartbeatMillis(int memberCount) {
-        return Math.max(100, memberCount);
+        return Math.max(250, memberCount);
+    }
+
+    /** How often whether nodes are caught up is published. It flickers under load, and each change goes to every node. */
+    static long publishCaughtUpMillis(int memberCount) {
+        return Math.min(3_000, memberCount * 10L);
     }
 
     /** Every change goes to every node, so a large cluster gathers more into each. */

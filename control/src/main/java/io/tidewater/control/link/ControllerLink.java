@@ -7,6 +7,7 @@ import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Feed;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -53,8 +54,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private static final long LEAVE_PATIENCE_MILLIS = 1_000;
 
     /** News that takes longer than this to apply is answered with the old version, to show that the node lives. */
-    private static final long APPLY_MILLIS = 200;
+    private static final long APPLY_MILLIS = 100;
 
+    private static final long FETCH_MILLIS = 2_000;
     private static final long POLL_MILLIS = 5;
 
     private final Member self;
@@ -67,12 +69,14 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Thread.ofPlatform().name("controller-link").daemon().factory());
     private final ExecutorService announcer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("cluster-listeners").daemon().factory());
-    private final AtomicBoolean applying = new AtomicBoolean();
     private final AtomicBoolean announcing = new AtomicBoolean();
     private final AtomicBoolean nudged = new AtomicBoolean();
 
     /** Guarded by itself. */
     private final Link link;
+
+    /** Owned by the applier. */
+    private final Feed feed = new Feed(ControlState.EMPTY);
 
     // Owned by the announcer.
     private final List<Consumer<ClusterState>> listeners = new ArrayList<>();
@@ -98,6 +102,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     public void start(CompletableFuture<Void> mayRegister) {
         peers.serve(ControlProtocol.SYNC, this::sync);
+        peers.serve(
+                ControlProtocol.NEWS,
+                (version, _) ->
+                        CompletableFuture.supplyAsync(() -> new ControlProtocol.News(feed.since(version)), applier));
         mayRegister.thenRunAsync(this::register, applier);
     }
 
@@ -245,24 +253,34 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         synchronized (link) {
             link.noteAddressee(sync.runId());
         }
-        if (sync.changes().isEmpty()) {
+        // News that comes while other news is being applied is mostly the same. The leader will send the rest again.
+        if ((sync.changes().isEmpty() && sync.source() == null) || !read(current -> current.setApplying(true))) {
             return CompletableFuture.completedFuture(report());
         }
-        // Changes that come while others are being applied are mostly the same ones. The leader will send the rest
-        // again.
-        if (!applying.getAndSet(true)) {
-            applier.execute(() -> {
-                try {
-                    apply(sync.changes().stream().map(Change::decode).toList());
-                } catch (RuntimeException e) {
-                    LOG.error("This node cannot apply the controller's news", e);
-                } finally {
-                    applying.set(false);
-                }
-            });
+        CompletableFuture<Boolean> applied = new CompletableFuture<>();
+        obtain(sync).thenAcceptAsync(this::apply, applier).whenComplete((_, failure) -> {
+            if (failure != null && !closed) {
+                LOG.error("This node cannot apply the controller's news", failure);
+            }
+            read(current -> current.setApplying(false));
+            if (!applied.complete(true)) {
+                tell(_ -> true);
+            }
+        });
+        return applied.completeOnTimeout(false, APPLY_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(_ -> report());
+    }
+
+    /** If the source fails there is no news, and the leader then sends it itself. */
+    private CompletableFuture<List<byte[]>> obtain(ControlProtocol.Sync sync) {
+        ControlProtocol.Source source = sync.source();
+        if (source == null) {
+            return CompletableFuture.completedFuture(sync.changes());
         }
-        return CompletableFuture.supplyAsync(this::report, applier)
-                .completeOnTimeout(report(), APPLY_MILLIS, TimeUnit.MILLISECONDS);
+        return CompletableFuture.runAsync(() -> peers.locate(source.nodeId(), source.address()), applier)
+                .thenCompose(_ -> peers.call(
+                        source.nodeId(), ControlProtocol.NEWS, read(Link::state).version(), FETCH_MILLIS))
+                .handle((news, failure) -> failure == null ? news.changes() : List.of());
     }
 
     private Report report() {
@@ -270,14 +288,18 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return read(current -> current.report(nowMillis()));
     }
 
-    private void apply(List<Change> changes) {
-        ControlState next = Link.advance(read(Link::state), changes);
-        changes.stream()
-                .flatMap(change -> change.members().stream())
-                .filter(member -> !voterIds.contains(member.id()))
-                .map(member -> next.members().get(member.id()))
-                .filter(Objects::nonNull)
-                .forEach(member -> peers.locate(member.id(), member.nativeAddress()));
+    private void apply(List<byte[]> encoded) {
+        ControlState next = read(Link::state);
+        for (byte[] bytes : encoded) {
+            Change change = Change.decode(bytes);
+            long before = next.version();
+            next = feed.take(change, bytes);
+            if (next.version() != before) {
+                change.members().stream()
+                        .filter(member -> !voterIds.contains(member.id()))
+                        .forEach(member -> peers.locate(member.id(), member.nativeAddress()));
+            }
+        }
         synchronized (link) {
             link.setState(next);
             if (!link.isRegistered()) {

@@ -29,6 +29,7 @@ public final class Link {
 
     private ControlState state = ControlState.EMPTY;
     private boolean displaced;
+    private boolean applying;
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
@@ -43,13 +44,7 @@ public final class Link {
     public static ControlState advance(ControlState from, List<Change> changes) {
         ControlState result = from;
         for (Change change : changes) {
-            if (change.baseVersion() == result.version()) {
-                result = change.applyTo(result);
-            } else if (change.baseVersion() == 0 && change.version() > result.version()) {
-                // Going by way of the difference keeps the unchanged parts shared.
-                result = Change.between(result, change.applyTo(ControlState.EMPTY))
-                        .applyTo(result);
-            }
+            result = change.advance(result);
         }
         return result;
     }
@@ -81,6 +76,13 @@ public final class Link {
     /** An earlier run's registration can arrive late and take this one's place. No news comes then, so the state does not show it. */
     public boolean mustRegister() {
         return displaced || !isRegistered();
+    }
+
+    /** Returns whether that is news. */
+    public boolean setApplying(boolean value) {
+        boolean changed = applying != value;
+        applying = value;
+        return changed;
     }
 
     public void activate(Map<PartitionId, Integer> epochs) {
@@ -138,6 +140,7 @@ public final class Link {
         return new Report(
                 runId,
                 state.version(),
+                applying,
                 caughtUp,
                 leaving,
                 impaired,

@@ -135,7 +135,7 @@ final class Balancer {
         }
         return !ring.contains(swap.outgoing())
                 || (assignment.isActive()
-                        && nodes.isCaughtUp(swap.incoming())
+                        && isFitToLead(swap.incoming())
                         && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
     }
 
@@ -155,7 +155,8 @@ final class Balancer {
     private boolean isFitToLead(String nodeId) {
         return nodes.isStaying(nodeId)
                 && nodes.isCaughtUp(nodeId)
-                && nodes.health().isSteady(nodeId);
+                && nodes.health().isSteady(nodeId)
+                && !nodes.health().isStrained(nodeId);
     }
 
     private boolean reserve(String nodeId, String otherId) {

@@ -5,6 +5,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,9 +33,11 @@ final class Failover {
     }
 
     /** Returns whether a partition still needs another leader. */
+    @SuppressWarnings("IdentityHashMapUsage")
     boolean run() {
         boolean unresolved = false;
-        Map<Assignment, Optional<List<String>>> verdicts = new HashMap<>();
+        // A change gives all partitions with equal assignments the same object.
+        Map<Assignment, Optional<List<String>>> verdicts = new IdentityHashMap<>();
         for (Draft.Table table : draft.tables().values()) {
             Map<String, Integer> given = new HashMap<>();
             for (int partition = 0; partition < table.size(); partition++) {

@@ -8,6 +8,12 @@ public interface Health {
     /** Whether it has answered for long enough to be given more work without flapping. */
     boolean isSteady(String nodeId);
 
+    /** Whether, by its last report, every replica that it holds counts toward a recovery and is not far behind. */
+    boolean isCaughtUp(String nodeId);
+
+    /** Whether it, or much of the cluster, has been answering late, so that a move for balance would only add to the load. */
+    boolean isStrained(String nodeId);
+
     /** Whether it has been down for so long that its replicas should go elsewhere. */
     boolean isLost(String nodeId);
 

@@ -24,7 +24,7 @@ record Nodes(Draft draft, Health health) {
     }
 
     boolean isCaughtUp(String nodeId) {
-        return isLive(nodeId) && matches(nodeId, Member::caughtUp);
+        return isLive(nodeId) && health.isCaughtUp(nodeId);
     }
 
     boolean isGone(String nodeId) {

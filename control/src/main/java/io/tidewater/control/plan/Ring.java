@@ -1,5 +1,9 @@
 package io.tidewater.control.plan;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,7 +16,7 @@ import java.util.TreeMap;
 /**
  * The order of the ingest nodes. Each node heads one replica set, its <em>window</em>: itself and the next two nodes that
  * are in other zones. So a node has about four replica peers however large the cluster is, and a node that joins or
- * leaves changes only its neighbours' windows.
+ * leaves changes only a few windows.
  */
 final class Ring {
     static final int REPLICAS = 3;
@@ -35,24 +39,32 @@ final class Ring {
         return nodeIds.stream().sorted(Comparator.comparing(angles::get)).toList();
     }
 
-    /** Adds a node as far as can be from others of its zone, and changes no other node's order. */
+    /**
+     * Adds a node, and changes no other node's order. The ring is a series of laps through the zones, in the order of their
+     * names. The node fills a lap that lacks its zone, or else starts a new one, so equal zones end up in strict turns
+     * in whatever order their nodes arrive.
+     */
     static void insert(List<String> ring, String nodeId, Nodes nodes) {
         int size = ring.size();
         String zone = nodes.zoneOf(nodeId);
         int start = Math.floorMod(nodeId.hashCode() * 0x9E3779B1, size);
-        int place = start;
-        int widestGap = 0;
-        int previous = -1;
-        for (int i = start; i < start + 2 * size; i++) {
-            if (nodes.zoneOf(ring.get(i % size)).equals(zone)) {
-                if (previous >= 0 && i - previous > widestGap) {
-                    widestGap = i - previous;
-                    place = (previous + (widestGap + 1) / 2) % size;
-                }
-                previous = i;
+        int newLapAt = -1;
+        for (int i = start; i < start + size; i++) {
+            String before = nodes.zoneOf(ring.get(i % size));
+            String after = nodes.zoneOf(ring.get((i + 1) % size));
+            if (lapsEnded(before, zone) + lapsEnded(zone, after) == lapsEnded(before, after)) {
+                ring.add(i % size + 1, nodeId);
+                return;
+            }
+            if (newLapAt < 0 && lapsEnded(before, after) == 1) {
+                newLapAt = i % size + 1;
             }
         }
-        ring.add(place, nodeId);
+        ring.add(newLapAt, nodeId);
+    }
+
+    private static int lapsEnded(String zone, String nextZone) {
+        return zone.compareTo(nextZone) >= 0 ? 1 : 0;
     }
 
     /** The window of each node, in ring order, with its head first. */
@@ -73,8 +85,44 @@ final class Ring {
                     window.add(ring.get(i));
                 }
             }
-            windows.add(List.copyOf(window));
+            windows.add(window);
         }
-        return windows;
+        level(windows, ring, nodes);
+        return windows.stream().map(List::copyOf).toList();
+    }
+
+    /** Where the zones do not take strict turns, some nodes follow in many windows. They pass seats on within their zone. */
+    private static void level(List<List<String>> windows, List<String> ring, Nodes nodes) {
+        Map<String, List<List<String>>> seats = new HashMap<>();
+        ring.forEach(nodeId -> seats.put(nodeId, new ArrayList<>()));
+        windows.forEach(window -> window.subList(1, REPLICAS)
+                .forEach(nodeId -> requireNonNull(seats.get(nodeId)).add(window)));
+        for (List<String> zone : ring.stream()
+                .collect(groupingBy(nodes::zoneOf, TreeMap::new, toList()))
+                .values()) {
+            List<List<List<String>>> held =
+                    zone.stream().map(id -> requireNonNull(seats.get(id))).toList();
+            int total = held.stream().mapToInt(List::size).sum();
+            // The first pass leaves nobody above the share rounded up, and the second nobody below it rounded down.
+            for (int share : new int[] {Math.ceilDiv(total, zone.size()), total / zone.size()}) {
+                for (int from = 0; from < zone.size(); from++) {
+                    for (int step = 1; step < zone.size() && held.get(from).size() > share; step++) {
+                        int to = (from + step) % zone.size();
+                        passSeats(zone.get(from), held.get(from), zone.get(to), held.get(to), share);
+                    }
+                }
+            }
+        }
+    }
+
+    private static void passSeats(
+            String from, List<List<String>> fromSeats, String to, List<List<String>> toSeats, int share) {
+        for (int seat = fromSeats.size() - 1; seat >= 0 && fromSeats.size() > share && toSeats.size() < share; seat--) {
+            List<String> window = fromSeats.get(seat);
+            if (!window.contains(to)) {
+                window.set(window.indexOf(from), to);
+                toSeats.add(fromSeats.remove(seat));
+            }
+        }
     }
 }

@@ -1,10 +1,15 @@
 package io.tidewater.control.protocol;
 
 import io.tidewater.control.state.Command;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Member;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The methods between nodes and the controller's leader. */
 public final class ControlProtocol {
@@ -24,13 +29,38 @@ public final class ControlProtocol {
     public static final Method<Empty, Empty> NUDGE =
             Method.of(103, "nudge", Method.Lane.CONTROLLER, Empty.class, Empty.class);
 
+    /** From a node to the source that a sync has named: the changes after this version. */
+    public static final Method<Long, News> NEWS = Method.of(104, "news", Method.Lane.CONTROL, Long.class, News.class);
+
     /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
     public record Registration(Member member, long logIncarnation) {}
 
     public record Request(long id, Command command) {}
 
-    /** Encoded changes, oldest first. The leader sends none until it knows the node's version. */
-    public record Sync(long runId, List<byte[]> changes) {}
+    /**
+     * @param changes encoded, oldest first. The leader sends none until it knows the node's version
+     * @param source a node from which to fetch the news instead
+     */
+    public record Sync(
+            long runId, List<byte[]> changes, @Nullable Source source) {
+        public static Sync carrying(List<byte[]> changes, long runId) {
+            return new Sync(runId, changes, null);
+        }
+
+        public static Sync referringTo(Member source, long runId) {
+            return new Sync(runId, List.of(), new Source(source.id(), source.nativeAddress()));
+        }
+    }
+
+    public record Source(String nodeId, String address) {}
+
+    public record News(List<byte[]> changes) {}
+
+    /** Whether a call failed because nothing was listening, which needs no timeout to be believed. */
+    public static boolean isRefusal(Throwable failure) {
+        Problem problem = TidewaterException.from(failure).problem();
+        return problem.code() == ErrorCode.UNAVAILABLE && problem.outcome() == Outcome.NOT_WRITTEN;
+    }
 
     private ControlProtocol() {}
 }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A node's answer to a sync. It holds all that the node has to say, so a lost report or a new leader costs nothing.
  *
  * @param version of the node's copy of the state
+ * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
  * @param suspects its replica peers that are silent
  * @param started epochs whose start records are on a quorum of their new replica sets
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
         long runId,
         long version,
+        boolean applying,
         boolean caughtUp,
         boolean leaving,
         boolean impaired,

@@ -25,7 +25,6 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries Ratis's messages over the nodes' own connections, so they need no port of their own and pass the same check
@@ -35,7 +34,7 @@ final class PeersRpc implements RaftServerRpc {
     static final Method<Envelope, Envelope> RAFT =
             Method.of(110, "raft", Method.Lane.CONTROLLER, Envelope.class, Envelope.class);
 
-    private static final long CALL_MILLIS = 1_000;
+    private static final long CALL_MILLIS = 2_000;
     private static final long SNAPSHOT_CALL_MILLIS = 10_000;
 
     enum Kind {
@@ -47,14 +46,10 @@ final class PeersRpc implements RaftServerRpc {
     /** {@code inDoubt} is set on a vote from a voter that saw a majority of disks lost. */
     record Envelope(Kind kind, byte[] protobuf, boolean inDoubt) {}
 
-    /** The last leader that this voter followed, and when it last heard from it. */
-    record Heard(String leader, long atNanos) {}
-
     private final Peers peers;
     private final VoterGate gate;
     private final BooleanSupplier inDoubt;
 
-    private volatile @Nullable Heard heard;
     private volatile long doubtfulTerm = -1;
 
     PeersRpc(Peers peers, VoterGate gate, BooleanSupplier inDoubt) {
@@ -63,17 +58,12 @@ final class PeersRpc implements RaftServerRpc {
         this.inDoubt = inDoubt;
     }
 
-    @Nullable
-    Heard heard() {
-        return heard;
-    }
-
     boolean gotDoubtfulVote(long term) {
         return doubtfulTerm == term;
     }
 
     /** Hands a message from another voter to Ratis. It blocks while the log is synced. */
-    Envelope receive(Envelope message, String from, RaftServer server) throws IOException {
+    Envelope receive(Envelope message, RaftServer server) throws IOException {
         MessageLite reply = switch (message.kind()) {
             case VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf());
@@ -84,12 +74,12 @@ final class PeersRpc implements RaftServerRpc {
             }
             case APPEND -> {
                 AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message.protobuf());
-                follow(from, request.getLeaderTerm());
+                requireMayFollow(request.getLeaderTerm());
                 yield server.appendEntries(request);
             }
             case SNAPSHOT -> {
                 InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message.protobuf());
-                follow(from, request.getLeaderTerm());
+                requireMayFollow(request.getLeaderTerm());
                 yield server.installSnapshot(request);
             }
         };
@@ -148,11 +138,10 @@ final class PeersRpc implements RaftServerRpc {
     @Override
     public void close() {}
 
-    private void follow(String leader, long term) throws IOException {
+    private void requireMayFollow(long term) throws IOException {
         if (!gate.mayFollow(term)) {
             throw new IOException("This voter has restarted, and cannot follow term %d yet".formatted(term));
         }
-        heard = new Heard(leader, System.nanoTime());
     }
 
     private void requireMayVote(RequestVoteRequestProto request) throws IOException {

@@ -121,10 +121,6 @@ final class RaftMember implements AutoCloseable {
         return machine.state();
     }
 
-    PeersRpc.@Nullable Heard heard() {
-        return rpc.heard();
-    }
-
     boolean isAlive() {
         return division.getInfo().isAlive();
     }
@@ -161,8 +157,8 @@ final class RaftMember implements AutoCloseable {
                 goneVoters());
     }
 
-    PeersRpc.Envelope receive(PeersRpc.Envelope message, String from) throws IOException {
-        return rpc.receive(message, from, server);
+    PeersRpc.Envelope receive(PeersRpc.Envelope message) throws IOException {
+        return rpc.receive(message, server);
     }
 
     /** Completes with whether the change is known to have been committed and applied. */
@@ -245,15 +241,15 @@ final class RaftMember implements AutoCloseable {
         RaftProperties properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new PeersRpcType());
         RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
-        // Ratis would shut down after a long pause of the process, and sit out elections for 10 s after a short one.
+        // Ratis would shut down after a long pause of the process, and give up the lead after a short one.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(36_500, TimeUnit.DAYS));
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(500));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(2_000));
 
-        // A follower notices silence after one to two of these. A killed leader is noticed sooner, by its socket.
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(350));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(500));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(200));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(500));
+        // These only catch a leader whose process answers while its Raft does not. LeaderWatch finds the others sooner.
+        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(1_500));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(2_000));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(350));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
 
         RaftServerConfigKeys.ThreadPool.setProxySize(properties, 1);

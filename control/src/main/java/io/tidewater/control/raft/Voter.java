@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,20 +30,19 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * This node's seat in the Raft group. It starts Ratis, gathers the answers that the {@link VoterGate} needs, starts
- * afresh from a disk that cannot be used, and calls an election as soon as the leader's process is found dead.
+ * afresh from a disk that cannot be used, and calls an election as soon as most voters have lost the leader.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
 
     private static final Method<Empty, Standing> STANDING =
-            Method.of(111, "voter's standing", Method.Lane.CONTROL, Empty.class, Standing.class);
+            Method.of(111, "voter's standing", Method.Lane.CONTROLLER, Empty.class, Standing.class);
 
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
@@ -54,20 +54,15 @@ public final class Voter implements AutoCloseable {
      * A term in which this voter leads.
      *
      * @param state with every change of earlier terms
-     * @param predecessor the leader that this voter last followed, if any, which was silent from {@code silentSinceNanos}
+     * @param predecessor the leader that this voter last followed, if that has gone silent
      */
-    public record Term(
-            long number,
-            ControlState state,
-            boolean inDoubt,
-            @Nullable String predecessor,
-            long silentSinceNanos,
-            boolean predecessorRefused) {}
+    public record Term(long number, ControlState state, boolean inDoubt, LeaderWatch.@Nullable Loss predecessor) {}
 
     private final String self;
     private final List<String> voters;
     private final Path directory;
     private final Peers peers;
+    private final LeaderWatch leaderWatch;
     private final long snapshotEvery;
     private final Runnable onRoleChange;
     private final ThreadPoolExecutor inbound = new ThreadPoolExecutor(
@@ -85,9 +80,6 @@ public final class Voter implements AutoCloseable {
 
     private volatile @Nullable RaftMember member;
     private volatile String trouble = "this voter to read its log";
-    /** The last word from a leader that was then found to refuse connections. */
-    private volatile PeersRpc.@Nullable Heard refused;
-
     private volatile boolean closed;
 
     public Voter(NodeContext context, List<String> voters, long snapshotEvery, Runnable onRoleChange) {
@@ -95,6 +87,7 @@ public final class Voter implements AutoCloseable {
         this.voters = voters;
         this.directory = context.directory().resolve("control");
         this.peers = context.peers();
+        this.leaderWatch = new LeaderWatch(peers);
         this.snapshotEvery = snapshotEvery;
         this.onRoleChange = onRoleChange;
         watcher = Thread.ofPlatform().name("raft-watcher").daemon().unstarted(this::watch);
@@ -102,8 +95,11 @@ public final class Voter implements AutoCloseable {
 
     /** The future completes once this voter has asked the others for their answers, or has failed to start. */
     public CompletableFuture<Void> start() {
-        peers.serve(STANDING, (_, _) -> CompletableFuture.completedFuture(standing()));
-        peers.serve(PeersRpc.RAFT, this::receive);
+        peers.serve(STANDING, (_, _) -> CompletableFuture.supplyAsync(this::standing, Thread::startVirtualThread));
+        peers.serve(
+                LeaderWatch.PROBE,
+                (doubt, _) -> CompletableFuture.completedFuture(leaderWatch.hasLost(doubt.leader())));
+        peers.serve(PeersRpc.RAFT, (message, _) -> receive(message));
         peers.onDisconnect(nodeId -> {
             if (nodeId.equals(leader())) {
                 alarm.release();
@@ -119,14 +115,7 @@ public final class Voter implements AutoCloseable {
         if (current == null || term == 0) {
             return null;
         }
-        PeersRpc.Heard heard = current.heard();
-        return new Term(
-                term,
-                current.state(),
-                current.isInDoubt(term),
-                heard == null ? null : heard.leader(),
-                heard == null ? 0 : heard.atNanos(),
-                heard != null && heard.equals(refused));
+        return new Term(term, current.state(), current.isInDoubt(term), leaderWatch.silence());
     }
 
     /** What this voter has applied so far. */
@@ -205,13 +194,13 @@ public final class Voter implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<PeersRpc.Envelope> receive(PeersRpc.Envelope message, String from) {
+    private CompletableFuture<PeersRpc.Envelope> receive(PeersRpc.Envelope message) {
         RaftMember current = running();
         CompletableFuture<PeersRpc.Envelope> reply = new CompletableFuture<>();
         try {
             inbound.execute(() -> {
                 try {
-                    reply.complete(current.receive(message, from));
+                    reply.complete(current.receive(message));
                 } catch (IOException | RuntimeException e) {
                     reply.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, e.toString(), e));
                 }
@@ -254,7 +243,8 @@ public final class Voter implements AutoCloseable {
                 throw new IOException("Ratis has shut down, as it does when its disk fails");
             }
             if (current.gate().needsAnswers(current.standing().end())) {
-                Map<String, Standing> answers = askAll(current);
+                Map<String, Standing> answers = ask(voters, STANDING, Empty.VALUE);
+                answers.put(self, current.standing());
                 if (VoterGate.isOutdated(current.standing(), answers.values())) {
                     return true;
                 }
@@ -268,51 +258,46 @@ public final class Voter implements AutoCloseable {
         return false;
     }
 
-    /** Keeps a connection open to the leader, since its breaking is the first sign of {@code kill -9}. */
     private void watchLeader(RaftMember current) throws IOException {
         String leader = current.leader();
         if (leader == null || leader.equals(self)) {
-            awaitAlarm(2 * ROUND_MILLIS);
+            awaitAlarm(LeaderWatch.PERIOD_MILLIS);
             return;
         }
-        peers.call(leader, STANDING, Empty.VALUE, ASK_MILLIS);
-        if (!awaitAlarm(ASK_MILLIS) || closed) {
-            return;
-        }
-        // A broken connection is not dialled again at once, and only a fresh refusal shows that the process is dead.
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ROUND_MILLIS));
-        long askedAtNanos = System.nanoTime();
-        Map<String, Standing> answers = askAll(current);
-        PeersRpc.Heard heard = current.heard();
-        if (answers.containsKey(leader)
-                || answers.size() <= voters.size() / 2
-                || heard == null
-                || heard.atNanos() - askedAtNanos > 0) {
-            return;
-        }
-        refused = heard;
-        String best = Collections.max(
-                        answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(Standing::end)))
-                .getKey();
-        if (best.equals(self) && !closed) {
-            LOG.info("The controller's leader {} refuses connections, so {} stands for election", leader, self);
+        boolean late = leaderWatch.look(leader);
+        if (leaderWatch.hasLost(leader) && shouldSucceed(leader, current) && !closed) {
+            LOG.info("Most voters have lost the controller's leader {}, so {} stands for election", leader, self);
             current.succeed(leader);
         }
+        awaitAlarm(late ? LeaderWatch.HURRIED_MILLIS : LeaderWatch.PERIOD_MILLIS);
     }
 
-    /** By voter, in the order of their IDs. Those that do not answer are left out. */
-    private Map<String, Standing> askAll(RaftMember current) {
-        Map<String, CompletableFuture<Standing>> calls = new HashMap<>();
-        voters.stream()
+    /** Of a majority that has lost the leader, only the one with the highest log stands, so that no vote is split. */
+    private boolean shouldSucceed(String leader, RaftMember current) {
+        List<String> others =
+                voters.stream().filter(voter -> !voter.equals(leader)).toList();
+        Map<String, Boolean> lost = ask(others, LeaderWatch.PROBE, new LeaderWatch.Doubt(leader));
+        lost.values().removeIf(Boolean.FALSE::equals);
+        Map<String, Standing> answers = ask(lost.keySet(), STANDING, Empty.VALUE);
+        answers.put(self, current.standing());
+        return answers.size() > voters.size() / 2
+                && Collections.max(answers.entrySet(), Map.Entry.comparingByValue(Comparator.comparing(Standing::end)))
+                        .getKey()
+                        .equals(self);
+    }
+
+    /** The answers of those that are not this voter, in the order of their IDs. Those that give none are left out. */
+    private <Q, R> Map<String, R> ask(Collection<String> whom, Method<Q, R> method, Q question) {
+        Map<String, CompletableFuture<R>> calls = new HashMap<>();
+        whom.stream()
                 .filter(voter -> !voter.equals(self))
-                .forEach(voter -> calls.put(voter, peers.call(voter, STANDING, Empty.VALUE, ASK_MILLIS)));
-        Map<String, Standing> answers = new TreeMap<>();
+                .forEach(voter -> calls.put(voter, peers.call(voter, method, question, ASK_MILLIS)));
+        Map<String, R> answers = new TreeMap<>();
         calls.forEach((voter, call) -> call.thenApply(Optional::of)
                 .exceptionally(_ -> Optional.empty())
                 .completeOnTimeout(Optional.empty(), ASK_MILLIS, TimeUnit.MILLISECONDS)
                 .join()
-                .ifPresent(standing -> answers.put(voter, standing)));
-        answers.put(self, current.standing());
+                .ifPresent(answer -> answers.put(voter, answer)));
         return answers;
     }
 

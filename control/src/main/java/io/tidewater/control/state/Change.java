@@ -6,9 +6,13 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
-import java.nio.ByteBuffer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +21,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +40,8 @@ public record Change(
         @Nullable List<String> ring,
         @Nullable Map<String, String> credentials,
         @Nullable Ledger ledger) {
-    private static final byte FORMAT_VERSION = 1;
+    private static final byte PLAIN_FORMAT = 1;
+    private static final byte DEFLATED_FORMAT = 2;
 
     public record TableChange(
             long id,
@@ -72,19 +79,38 @@ public record Change(
     }
 
     public static Change decode(byte[] bytes) {
-        if (bytes.length == 0 || bytes[0] != FORMAT_VERSION) {
+        if (bytes.length == 0 || (bytes[0] != PLAIN_FORMAT && bytes[0] != DEFLATED_FORMAT)) {
             throw new UnsupportedOperationException(
                     "The controller's state is in a format that this release cannot read");
         }
-        return Records.fromBytes(Arrays.copyOfRange(bytes, 1, bytes.length), Change.class);
+        InputStream body = new ByteArrayInputStream(bytes, 1, bytes.length - 1);
+        try (InputStream in = bytes[0] == PLAIN_FORMAT ? body : new InflaterInputStream(body)) {
+            return Records.fromBytes(in.readAllBytes(), Change.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public byte[] encode() {
-        byte[] body = Records.toBytes(this);
-        return ByteBuffer.allocate(1 + body.length)
-                .put(FORMAT_VERSION)
-                .put(body)
-                .array();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.write(DEFLATED_FORMAT);
+        try (OutputStream out = new DeflaterOutputStream(bytes)) {
+            out.write(Records.toBytes(this));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    /** Like {@link #applyTo}, but a later whole state fits any base, and what does not fit leaves it as it is. */
+    public ControlState advance(ControlState base) {
+        if (baseVersion == base.version()) {
+            return applyTo(base);
+        }
+        // Going by way of the difference keeps the unchanged parts shared.
+        return baseVersion == 0 && version > base.version()
+                ? between(base, applyTo(ControlState.EMPTY)).applyTo(base)
+                : base;
     }
 
     /** The result shares all that is unchanged with {@code base}. */

@@ -108,7 +108,7 @@ public final class SimulatedController {
         }
     }
 
-    private Change decode(byte[] encoded) {
+    Change decode(byte[] encoded) {
         return decoded.computeIfAbsent(encoded, Change::decode);
     }
 

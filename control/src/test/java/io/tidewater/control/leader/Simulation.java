@@ -9,6 +9,7 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Feed;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
@@ -17,6 +18,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
@@ -33,6 +35,9 @@ import java.util.stream.Stream;
 final class Simulation {
     static final Timing TIMING = new Timing(1_000, 20_000, 3_000);
 
+    /** A new connection, and a call on it. */
+    private static final long FETCH_MILLIS = 10;
+
     enum Condition {
         RUNNING,
         KILLED,
@@ -46,7 +51,11 @@ final class Simulation {
         final Set<String> cutFrom = new HashSet<>();
         Condition condition = Condition.RUNNING;
         boolean caughtUp = true;
+        final Feed feed = new Feed(ControlState.EMPTY);
         long receivedBytes;
+
+        /** Of news, to other nodes. */
+        long servedBytes;
 
         Node(String id, String zone) {
             long runId = random.nextLong();
@@ -252,23 +261,43 @@ final class Simulation {
                             () -> sender.handle(leader -> leader.failed(member, refused)));
                     return;
                 }
-                controller.apply(sync, node.link);
-                if (!sync.changes().isEmpty()) {
-                    after(10, () -> {
-                        if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
-                            node.work();
-                        }
-                    });
+                node.link.noteAddressee(sync.runId());
+                bytes += sizeOf(sync.changes());
+                if (sync.source() == null) {
+                    takeAndAnswer(node, sync.changes(), member, sender);
+                    return;
                 }
-                Report report = node.link.report(nowMillis);
-                long size = sync.changes().stream()
-                        .mapToLong(change -> change.length)
-                        .sum();
-                node.receivedBytes += size;
-                bytes += size + Records.toBytes(report).length;
-                messages++;
-                after(random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
+                after(FETCH_MILLIS, () -> {
+                    Node source = nodes.get(sync.source().nodeId());
+                    List<byte[]> news = node.reaches(source.member.id())
+                            ? source.feed.since(node.link.state().version())
+                            : List.of();
+                    source.servedBytes += sizeOf(news);
+                    takeAndAnswer(node, news, member, sender);
+                });
             });
+        }
+
+        private void takeAndAnswer(Node node, List<byte[]> news, Member member, SimulatedController.Leader sender) {
+            for (byte[] encoded : news) {
+                node.link.setState(node.feed.take(controller.decode(encoded), encoded));
+            }
+            if (!news.isEmpty()) {
+                after(10, () -> {
+                    if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
+                        node.work();
+                    }
+                });
+            }
+            Report report = node.link.report(nowMillis);
+            node.receivedBytes += sizeOf(news);
+            bytes += Records.toBytes(report).length;
+            messages++;
+            after(random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
+        }
+
+        private static long sizeOf(List<byte[]> news) {
+            return news.stream().mapToLong(change -> change.length).sum();
         }
     }
 
