@@ -42,6 +42,7 @@ class DifferentialSqlTest {
             "filtered rows",
             "partial rows of view",
             "prunes by",
+            "finishes without DuckDB",
             "rolls its rows up");
 
     private static InProcessCluster cluster;

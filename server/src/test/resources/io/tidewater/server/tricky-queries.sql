@@ -130,3 +130,34 @@ SELECT count(*), sum(m) FROM facts WHERE g BETWEEN 5 AND 2
 SELECT count(*), sum(r), sum(ok), max(ok), min(m) FROM facts WHERE s IN ('', 'é') AND k > 1 AND k > 5
 SELECT ok, count(b) FROM facts WHERE u = 'CCCCCCCC-cccc-cccc-ffff-ffffffffffff' GROUP BY ok
 SELECT date_trunc('hour', ts) AS hour, count(*) FROM events WHERE ts < '1970-01-01' GROUP BY hour
+
+-- Statements that the coordinator finishes without DuckDB, and their nearest neighbours.
+SELECT * FROM facts WHERE k = 3 AND ts >= '2026-03-27'
+SELECT id, s, s, ID FROM facts f WHERE f.K IN (3, 4) AND id > 100 AND id <= 700 AND n < 0
+SELECT id FROM facts WHERE k = 3 AND d >= TIMESTAMP '2026-03-27 12:00:00'
+SELECT id FROM facts WHERE k = 3 AND n > 2.5
+SELECT id FROM facts WHERE k IN (3, NULL)
+SELECT id FROM facts WHERE k = 3 AND big > 9223372036854775806
+SELECT id, CAST(big AS HUGEINT), CAST(m AS DECIMAL(12,1)), CAST(ts AS TIMESTAMPTZ) FROM facts WHERE k = 3
+SELECT id AS n, n AS id FROM facts WHERE k IN (1, 2) AND n > 0 ORDER BY n DESC LIMIT 5 OFFSET 2
+SELECT id AS n FROM facts WHERE k IN (1, 2) ORDER BY facts.n DESC NULLS FIRST, 1 LIMIT 9
+SELECT id AS "É", n AS "é" FROM facts WHERE k IN (1, 2) ORDER BY "é", "É" LIMIT 5
+SELECT id FROM facts WHERE k IN (1, 2, 3) ORDER BY w DESC, id LIMIT 60
+SELECT id FROM facts WHERE k IN (1, 2, 3) ORDER BY u NULLS FIRST, b DESC, id LIMIT 50
+SELECT id FROM facts WHERE k IN (1, 2, 3) ORDER BY s DESC, ok, x, r DESC, id LIMIT 40 OFFSET 20
+SELECT id FROM facts WHERE k = 3 ORDER BY id LIMIT 0
+SELECT id FROM facts WHERE k = 3 ORDER BY id LIMIT 5 OFFSET 1000
+SELECT id FROM facts WHERE k = 3 ORDER BY id LIMIT NULL OFFSET 3
+SELECT id FROM (SELECT id, n FROM facts WHERE k = 3 ORDER BY id LIMIT 10) WHERE n > 0
+SELECT a_1 FROM (SELECT id AS a, n AS a FROM facts WHERE k = 3)
+SELECT count(*), count(n), sum(n), sum(big), sum(m), sum(w), sum(r), min(x), max(r), min(d), max(tz) FROM facts WHERE k = 3 AND ts >= '2026-03-27'
+SELECT count(*), count(n), sum(n), min(x), coalesce(sum(n), 0) FROM facts WHERE k = 99 AND ts >= '2026-03-27'
+SELECT count(*), count(n), sum(n), min(x) FROM facts WHERE k = 99 AND ts >= '2026-03-27'
+SELECT g, count(*) FROM facts WHERE k = 99 AND ts >= '2026-03-27' GROUP BY g
+SELECT s, ok, u, w, count(*), max(id) FROM facts WHERE k IN (3, 4) AND ts >= '2026-03-26' GROUP BY 1, 2, u, w
+SELECT n AS g, count(*) FROM facts WHERE k = 3 AND ts >= '2026-03-26' GROUP BY g, n
+SELECT count(*) FROM facts WHERE k = 3 AND ts >= '2026-03-26' GROUP BY ()
+SELECT DISTINCT g FROM facts WHERE k = 3 AND ts >= '2026-03-26'
+SELECT s, count(*) AS c, sum(big), min(r) FROM facts GROUP BY s ORDER BY c DESC, s LIMIT 4
+SELECT count(*), sum(n), max(x) FROM vacant
+SELECT g, sum(n), sum(big) FROM hourly WHERE hour >= '2026-03-27' GROUP BY g

@@ -86,6 +86,11 @@ public final class RowFilter {
         floor = floorOf(timeColumn.type(), micros);
     }
 
+    /** Whether no filter has been ignored. */
+    public boolean usesEveryFilter() {
+        return usesEveryFilter;
+    }
+
     /** Whether some filter names values of this field, and not just a range. */
     public boolean namesValuesOf(int fieldId) {
         return hashesOf(fieldId).length > 0;
@@ -189,7 +194,7 @@ public final class RowFilter {
      */
     public int narrow(ColumnBatch batch, int[] rows, int count) {
         return narrow(
-                new Columns<>((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), values), rows, count);
+                Columns.of((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), values), rows, count);
     }
 
     /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
@@ -200,7 +205,7 @@ public final class RowFilter {
         for (int row = 0; row < rowCount; row++) {
             selected[row] = row;
         }
-        Columns<E> source = new Columns<>(rows, values);
+        Columns<E> source = Columns.of(rows, values);
         int count = narrow(source, selected, rowCount);
         if (count > 0 && time != null) {
             source.load(time);
@@ -208,7 +213,7 @@ public final class RowFilter {
         }
         if (count > 0 && only != null) {
             source.load(Column.PARTITION);
-            new Columns<>(rows, positions).load(Column.POSITION);
+            Columns.of(rows, positions).load(Column.POSITION);
             count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
         }
         if (count > 0) {
@@ -237,7 +242,8 @@ public final class RowFilter {
         }
     }
 
-    private <E extends Exception> int narrow(Columns<E> source, int[] rows, int count) throws E {
+    /** The same for any rows. */
+    public <E extends Exception> int narrow(Columns<E> source, int[] rows, int count) throws E {
         int left = count;
         for (int index = 0; left > 0 && index < conditions.size(); index++) {
             Condition condition = conditions.get(index);

@@ -43,6 +43,11 @@ public final class Groups {
         measures.add(columns, rows, groupOf, count, size());
     }
 
+    /** Whether a sum of wide decimals may have passed 38 digits, if at most {@link SortedRollup#MAX_ROWS} were added. */
+    public boolean mayHaveOverflowed() {
+        return measures.mayHaveOverflowed();
+    }
+
     public boolean isFull() {
         return size() >= MAX_GROUPS || rowCount >= MAX_ROWS;
     }

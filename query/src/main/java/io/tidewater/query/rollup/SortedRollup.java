@@ -142,7 +142,7 @@ public final class SortedRollup {
                 everyRow = new int[rowCount + rowCount / 4];
                 Arrays.setAll(everyRow, row -> row);
             }
-            measures.add(new Columns<>(rows, measured), everyRow, groups.ofRows(), rowCount, groups.count());
+            measures.add(Columns.of(rows, measured), everyRow, groups.ofRows(), rowCount, groups.count());
             return !measures.mayHaveOverflowed();
         }
 

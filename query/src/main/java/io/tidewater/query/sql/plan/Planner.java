@@ -88,7 +88,8 @@ public final class Planner {
         Query planned = InnerFilters.apply(query, sources)
                 .rewriteExpressions(Planner::narrowExists)
                 .rewrite(block -> BlockPlanner.plan(block, context));
-        return new Plan(binder.print(planned), List.copyOf(context.reads()), columns);
+        List<Read> reads = List.copyOf(context.reads());
+        return new Plan(binder.print(planned), reads, columns, StepPlanner.plan(planned, reads, columns));
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {

@@ -27,7 +27,6 @@ import io.tidewater.spi.sql.SystemTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
@@ -122,7 +121,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         return switch (command) {
             case Command.Select(int start) -> {
                 Selects.Planned select = plan(start, query);
-                BatchStream rows = select.start(UnaryOperator.identity());
+                BatchStream rows = select.start();
                 yield new StatementResult("SELECT", head(select.plan().columns(), select.snapshot()), rows, query);
             }
             case Command.Explain explain -> explain(explain, query);
@@ -161,7 +160,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         if (explain.analyze()) {
             long plannedMicros = query.elapsedMicros();
             long count = 0;
-            BatchStream rows = select.start(UnaryOperator.identity());
+            BatchStream rows = select.start();
             for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
                 count += batch.rowCount();
             }

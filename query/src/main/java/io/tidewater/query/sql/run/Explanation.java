@@ -27,6 +27,9 @@ final class Explanation {
         Explanation explanation = new Explanation(select.inputs());
         explanation.lines.add("Coordinator, as a %s query".formatted(select.isLong() ? "long" : "short"));
         explanation.lines.add("  runs: " + select.plan().sql());
+        if (select.steps().isPresent()) {
+            explanation.lines.add("  or finishes without DuckDB");
+        }
         select.plan().reads().forEach(read -> explanation.describe(read, ""));
         return explanation.lines;
     }

@@ -11,6 +11,7 @@ import io.tidewater.query.scan.Scans;
 import io.tidewater.query.sql.extension.Searches;
 import io.tidewater.query.sql.extension.Views;
 import io.tidewater.query.sql.plan.Arguments;
+import io.tidewater.query.sql.plan.Conditions;
 import io.tidewater.query.sql.plan.Constants;
 import io.tidewater.query.sql.plan.Plan;
 import io.tidewater.query.sql.plan.Read;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -133,6 +135,13 @@ final class Inputs {
                 });
     }
 
+    /** Filters that pass just the rows that meet the conditions, if there are such. */
+    Optional<List<ColumnFilter>> exactFilters(List<Conditions.Condition> conditions) {
+        return Optional.of(pruning.filters(conditions))
+                .filter(Pruning.Result::exact)
+                .map(Pruning.Result::filters);
+    }
+
     private Read.@Nullable Scan largest(List<Read> reads) {
         return reads.stream()
                 .flatMap(read -> read instanceof Read.Scan scan ? Stream.of(scan) : Stream.empty())
@@ -151,7 +160,7 @@ final class Inputs {
     }
 
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
-    private Supplier<BatchStream> opener(Read read) {
+    Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
         return () -> {
             MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned));

@@ -102,7 +102,7 @@ final class Inserts {
         if (values.isEmpty()) {
             requireWidth(planned.plan().columns().size(), columns);
         }
-        BatchStream pairs = planned.start(sql -> values.isPresent() ? sql : converting(sql, columns));
+        BatchStream pairs = planned.startWithin(sql -> values.isPresent() ? sql : converting(sql, columns));
         return new Rows(
                 collect(pairs, columns),
                 planned.snapshot().token(),

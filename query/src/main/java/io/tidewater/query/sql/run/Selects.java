@@ -3,7 +3,10 @@ package io.tidewater.query.sql.run;
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.sql.direct.DirectStream;
+import io.tidewater.query.sql.direct.Steps;
 import io.tidewater.query.sql.plan.Arguments;
 import io.tidewater.query.sql.plan.ParsedSelect;
 import io.tidewater.query.sql.plan.Plan;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -105,15 +109,42 @@ final class Selects {
                             && !snapshot.isSmall(scan.table().id()));
         }
 
-        /** Waits for the query's turn and starts it. {@code enclose} may put the coordinator's SQL inside more. */
-        BatchStream start(UnaryOperator<String> enclose) {
+        /** The plan's steps, if they can stand for its SQL with these parameters. */
+        Optional<Steps> steps() {
+            return Optional.ofNullable(plan.steps()).flatMap(steps -> Steps.of(steps, arguments, inputs::exactFilters));
+        }
+
+        /** Waits for the query's turn and starts it. */
+        BatchStream start() {
+            prepare();
+            Steps steps = steps().orElse(null);
+            if (steps == null) {
+                return run(plan.sql(), inputs.of(plan, statement.hasJoins()));
+            }
+            Read read = plan.reads().getFirst();
+            return new DirectStream(
+                    plan.columns(),
+                    steps,
+                    inputs.opener(read).get(),
+                    rows -> run(plan.sql(), Map.of(read.input(), new Input.Stream(rows))));
+        }
+
+        /** Like {@link #start}, but {@code enclose} may put the coordinator's SQL inside more. */
+        BatchStream startWithin(UnaryOperator<String> enclose) {
+            prepare();
+            return run(enclose.apply(plan.sql()), inputs.of(plan, statement.hasJoins()));
+        }
+
+        private void prepare() {
             admission.admit(query, isLong());
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
             }
-            Statement whole =
-                    new Statement(enclose.apply(plan.sql()), arguments.values(), inputs.of(plan, statement.hasJoins()));
-            return query.hold(engine.run(whole, query.deadline()), BatchStream::close);
+        }
+
+        private BatchStream run(String sql, Map<String, Input> named) {
+            return query.hold(
+                    engine.run(new Statement(sql, arguments.values(), named), query.deadline()), BatchStream::close);
         }
     }
 
