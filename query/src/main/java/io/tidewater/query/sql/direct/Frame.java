@@ -78,7 +78,7 @@ record Frame(List<Values> columns, int[] rows, int count) implements Columns<Run
         Values values = load(key.column());
         return (left, right) -> {
             if (values.nulls[left] || values.nulls[right]) {
-                return Boolean.compare(values.nulls[left], values.nulls[right]) * (key.nullsFirst() ? -1 : 1);
+                return Boolean.compare(values.nulls[left] != key.nullsFirst(), values.nulls[right] != key.nullsFirst());
             }
             return key.descending()
                     ? compare(values, values.words[right], values.words[left])
