@@ -21,6 +21,8 @@ public final class Values {
     /** An odd multiplier that spreads nearby numbers over the high bits. */
     public static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
+    private static final boolean[] NO_NULLS = new boolean[1024];
+
     public final Bytes heap = new Bytes();
     public ColumnType type = ColumnType.BIGINT;
     public long[] words = new long[0];
@@ -119,6 +121,17 @@ public final class Values {
         }
         size += count;
         return size - count;
+    }
+
+    /** The first null row at or after this one, or {@link #size} if there is none. */
+    public int nextNull(int fromRow) {
+        int row = fromRow;
+        while (row < size && !nulls[row]) {
+            int length = Math.min(NO_NULLS.length, size - row);
+            int found = Arrays.mismatch(nulls, row, row + length, NO_NULLS, 0, length);
+            row += found < 0 ? length : found;
+        }
+        return row;
     }
 
     /** Makes room without adding rows. */

@@ -9,7 +9,9 @@ import io.tidewater.query.column.Values;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -23,6 +25,9 @@ import org.apache.parquet.format.Util;
 final class ChunkEncoder implements AutoCloseable {
     /** A chunk is compressed only if its first page shrinks below this share, since zstd costs more than all else. */
     private static final double WORTH_COMPRESSING = 0.7;
+
+    /** After a column has overflowed a dictionary, this many of its chunks do not try one. */
+    private static final int CHUNKS_BETWEEN_TRIES = 7;
 
     /**
      * A data page.
@@ -53,6 +58,9 @@ final class ChunkEncoder implements AutoCloseable {
     /** A bit for each row of the chunk that has a value. */
     private long[] defined = new long[0];
 
+    /** By field ID. */
+    private final Map<Integer, Integer> plainChunksLeft = new HashMap<>();
+
     private long savedBytes;
 
     /**
@@ -66,7 +74,7 @@ final class ChunkEncoder implements AutoCloseable {
         if (count < rows && !column.nullable()) {
             throw new IllegalStateException("Column %s is NOT NULL and has a null".formatted(column.name()));
         }
-        Encoding encoding = chooseEncoding(values, count);
+        Encoding encoding = chooseEncoding(column, values, count);
         chunk.at = 0;
         savedBytes = 0;
         boolean compress = false;
@@ -105,26 +113,28 @@ final class ChunkEncoder implements AutoCloseable {
             defined = new long[Math.ceilDiv(rows, 64)];
         }
         long[] words = values.words;
-        if (!values.hasNulls) {
-            for (int row = 0; row < rows; row++) {
-                present[row] = words[order[from + row]];
-            }
-            return rows;
+        long[] out = present;
+        for (int row = 0; row < rows; row++) {
+            out[row] = words[order[from + row]];
         }
-        boolean[] nulls = values.nulls;
+        return values.hasNulls ? dropNulls(values.nulls, order, from, rows) : rows;
+    }
+
+    private int dropNulls(boolean[] nulls, int[] order, int from, int rows) {
+        Arrays.fill(defined, -1);
+        defined[(rows - 1) >>> 6] = -1L >>> -rows;
+        long[] words = present;
         int count = 0;
-        for (int start = 0; start < rows; start += 64) {
-            long bits = 0;
-            for (int row = start, end = Math.min(rows, start + 64); row < end; row++) {
-                int source = order[from + row];
-                long word = words[source];
-                // A null's word is 0, which spares most rows a second random read.
-                if (word != 0 || !nulls[source]) {
-                    present[count++] = word;
-                    bits |= 1L << row;
-                }
+        for (int start = 0, end = 0; start < rows; start = ++end) {
+            // A null's word is 0, which spares most rows a second random read.
+            while (end < rows && (words[end] != 0 || !nulls[order[from + end]])) {
+                end++;
             }
-            defined[start >>> 6] = bits;
+            System.arraycopy(words, start, words, count, end - start);
+            count += end - start;
+            if (end < rows) {
+                defined[end >>> 6] &= ~(1L << end);
+            }
         }
         return count;
     }
@@ -137,13 +147,19 @@ final class ChunkEncoder implements AutoCloseable {
         return count;
     }
 
-    private Encoding chooseEncoding(Values values, int count) {
+    private Encoding chooseEncoding(Column column, Values values, int count) {
         if (Values.isWhole(values.type) && count > 0) {
             return Encoding.DELTA_BINARY_PACKED;
         }
-        return Storage.physical(values.type) != Type.BOOLEAN && dictionary.build(values, present, count)
-                ? Encoding.RLE_DICTIONARY
-                : Encoding.PLAIN;
+        if (Storage.physical(values.type) == Type.BOOLEAN
+                || plainChunksLeft.merge(column.fieldId(), -1, Integer::sum) >= 0) {
+            return Encoding.PLAIN;
+        }
+        if (dictionary.build(values, present, count)) {
+            return Encoding.RLE_DICTIONARY;
+        }
+        plainChunksLeft.put(column.fieldId(), dictionary.size == Dictionary.MAX_ENTRIES ? CHUNKS_BETWEEN_TRIES : 0);
+        return Encoding.PLAIN;
     }
 
     private void fillPage(Column column, Values values, Encoding encoding, int row, int rows, int first, int end) {

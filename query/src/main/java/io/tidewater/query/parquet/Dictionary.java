@@ -9,6 +9,7 @@ final class Dictionary {
     static final int MAX_ENTRIES = 1 << 14;
 
     private static final int SLOT_BITS = 16;
+    private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
     private static final int MAX_VALUE_BYTES = 256;
     private static final int MAX_BYTES = 256 << 10;
 
@@ -32,18 +33,37 @@ final class Dictionary {
     }
 
     private boolean add(long[] words, int count, int limit) {
-        for (int index = 0; index < count; index++) {
-            long word = words[index];
-            int slot = slotOf(word);
-            while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
-                slot = (slot + 1) & (slots.length - 1);
+        for (int index = addKnown(words, 0, count); index < count; index = addKnown(words, index, count)) {
+            int slot = slotOf(words[index]);
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & SLOT_MASK;
             }
-            if (slots[slot] == 0 && !insert(slot, word, limit)) {
+            if (!insert(slot, words[index], limit)) {
                 return false;
             }
-            numbers[index] = slots[slot] - 1L;
         }
         return true;
+    }
+
+    /** Numbers values until one is new, and returns its index. */
+    private int addKnown(long[] words, int from, int count) {
+        short[] table = slots;
+        long[] known = entries;
+        long[] out = numbers;
+        for (int index = from; index < count; index++) {
+            long word = words[index];
+            int slot = slotOf(word);
+            int entry = table[slot] - 1;
+            while (entry >= 0 && known[entry] != word) {
+                slot = (slot + 1) & SLOT_MASK;
+                entry = table[slot] - 1;
+            }
+            if (entry < 0) {
+                return index;
+            }
+            out[index] = entry;
+        }
+        return count;
     }
 
     private boolean addSpans(Values column, long[] words, int count, int limit) {
@@ -55,7 +75,7 @@ final class Dictionary {
             }
             int slot = slotOf(column.hashOf(span));
             while (slots[slot] != 0 && column.compareSpans(entries[slots[slot] - 1], span) != 0) {
-                slot = (slot + 1) & (slots.length - 1);
+                slot = (slot + 1) & SLOT_MASK;
             }
             if (slots[slot] == 0) {
                 bytes += Values.lengthOf(span);
@@ -78,6 +98,8 @@ final class Dictionary {
     }
 
     private static int slotOf(long word) {
-        return (int) (((word ^ word >>> 29) * Values.GOLDEN_RATIO) >>> (64 - SLOT_BITS));
+        // One multiplication is not enough: readings that are evenly spaced then fall into long runs of slots.
+        long hash = (word ^ word >>> 29) * Values.GOLDEN_RATIO;
+        return (int) (((hash ^ hash >>> 32) * Values.GOLDEN_RATIO) >>> (64 - SLOT_BITS));
     }
 }

@@ -56,7 +56,7 @@ public final class FileRead {
 
     /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
     public void run(Runnable check) throws IOException {
-        try (PageDecoder decoder = new PageDecoder()) {
+        try (PageDecoder decoder = PageDecoder.take()) {
             for (PageRun whole : runs) {
                 for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
                     check.run();

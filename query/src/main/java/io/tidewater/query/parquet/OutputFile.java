@@ -44,6 +44,8 @@ final class OutputFile {
     /** Names a column that the table no longer has, before its field ID. */
     static final String DROPPED_PREFIX = "_tidewater_dropped_";
 
+    private static final int MIN_PAGE_SPANS = 4;
+
     private final Path path;
     private final List<Column> columns;
     private final Set<Integer> indexedFields;
@@ -55,7 +57,7 @@ final class OutputFile {
     private long sizeBytes;
     private long rowCount;
 
-    /** @param indexedFields those whose pages get bounds */
+    /** @param indexedFields those whose pages always get bounds */
     OutputFile(Path path, List<Column> columns, Set<Integer> indexedFields) throws IOException {
         this.path = path;
         this.columns = columns;
@@ -158,12 +160,27 @@ final class OutputFile {
         ColumnChunk described = new ColumnChunk(0).setMeta_data(metadata).setOffset_index_offset(indexes.at);
         Util.writeOffsetIndex(offsetIndex(chunk), indexes);
         described.setOffset_index_length(indexes.at - (int) described.getOffset_index_offset());
-        if (indexedFields.contains(column.fieldId()) && !extent.equals(Extent.Special.UNKNOWN)) {
+        if ((indexedFields.contains(column.fieldId()) || isClustered(chunk))
+                && !extent.equals(Extent.Special.UNKNOWN)) {
             described.setColumn_index_offset(indexes.at);
             Util.writeColumnIndex(columnIndex(column.type(), chunk), indexes);
             described.setColumn_index_length(indexes.at - (int) described.getColumn_index_offset());
         }
         return described;
+    }
+
+    /** Whether a page's numbers span little of the chunk's on average, as when a column follows the key. */
+    private static boolean isClustered(Chunk chunk) {
+        return spanOf(chunk.extent())
+                > MIN_PAGE_SPANS
+                        * chunk.pages().stream()
+                                .mapToDouble(page -> spanOf(page.extent()))
+                                .average()
+                                .orElseThrow();
+    }
+
+    private static double spanOf(Extent extent) {
+        return extent instanceof Extent.Numbers(long lower, long upper) ? (double) upper - (double) lower : 0;
     }
 
     private OffsetIndex offsetIndex(Chunk chunk) {

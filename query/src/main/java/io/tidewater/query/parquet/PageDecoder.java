@@ -7,6 +7,8 @@ import io.tidewater.query.column.Bytes;
 import io.tidewater.query.column.Values;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Type;
@@ -15,13 +17,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages that {@link ChunkEncoder} writes, and checks each one's CRC. It keeps its buffers for the next. */
 final class PageDecoder implements AutoCloseable {
+    private static final int MAX_IDLE_BYTES = 1 << 20;
+
+    /** Making zstd's context costs more than a lookup's pages do. */
+    private static final Queue<PageDecoder> IDLE = new ArrayBlockingQueue<>(8);
+
     private final Bytes stored = new Bytes();
     private final Bytes inflated = new Bytes();
     private @Nullable ZstdDecompressCtx zstd;
     private long[] dictionary = new long[0];
 
+    private PageDecoder() {}
+
+    /** One for the caller alone, until it is closed. */
+    static PageDecoder take() {
+        PageDecoder idle = IDLE.poll();
+        return idle == null ? new PageDecoder() : idle;
+    }
+
     /** Adds the field's values in these pages. A field that the file lacks is null. */
     void read(PageRun run, int fieldId, Values out) throws IOException {
+        read(run, fieldId, out, () -> {});
+    }
+
+    /** {@code afterPage} may take the values that have been added, but must leave their heap. */
+    void read(PageRun run, int fieldId, Values out, Runnable afterPage) throws IOException {
         int index = run.footer().indexOf(fieldId);
         if (index < 0) {
             out.addNulls(run.rowCount());
@@ -42,7 +62,6 @@ final class PageDecoder implements AutoCloseable {
             Plain.read(entries, column.type(), out.heap, dictionary, 0, count);
             verify(entries.at == end);
         }
-        int first = out.size;
         run.file().read(run.dataOf(index), stored);
         for (int page = run.from(); page < run.to(); page++) {
             PageHeader header = readHeader();
@@ -52,17 +71,19 @@ final class PageDecoder implements AutoCloseable {
             verify(data != null
                     && data.getNum_values() == run.pages().rows(page)
                     && data.getEncoding() == chunk.encoding());
+            int first = out.size;
             decode(body(header, compressed), header.getData_page_header(), column, out);
+            out.convert(column.type(), first);
             stored.at = next;
+            afterPage.run();
         }
-        out.convert(column.type(), first);
     }
 
     @Override
     public void close() {
-        if (zstd != null) {
+        boolean isKept = stored.array.length + inflated.array.length <= MAX_IDLE_BYTES && IDLE.offer(this);
+        if (!isKept && zstd != null) {
             zstd.close();
-            zstd = null;
         }
     }
 
@@ -137,12 +158,18 @@ final class PageDecoder implements AutoCloseable {
     private static void spread(byte[] bytes, int levels, int first, int count, Values out) {
         out.hasNulls = true;
         long[] words = out.words;
-        for (int row = out.size - first - 1, left = count; row >= left; row--) {
-            if ((bytes[levels + (row >>> 3)] >>> (row & 7) & 1) == 1) {
-                words[first + row] = words[first + --left];
-            } else {
+        // Each run of values moves at once. Nulls are found a word of levels at a time.
+        int end = out.size - first;
+        for (int left = count, start = (end - 1) & -64; end > left; start -= 64) {
+            long nulls =
+                    ~(long) Bytes.LONG.get(bytes, levels + (start >>> 3)) & -1L >>> (64 - Math.min(64, end - start));
+            for (; nulls != 0; nulls &= ~Long.highestOneBit(nulls)) {
+                int row = start + 63 - Long.numberOfLeadingZeros(nulls);
+                left -= end - row - 1;
+                System.arraycopy(words, first + left, words, first + row + 1, end - row - 1);
                 words[first + row] = 0;
                 out.nulls[first + row] = true;
+                end = row;
             }
         }
     }

@@ -15,8 +15,8 @@ import java.util.function.ToLongFunction;
 /** As many rows as are sorted in memory at once. They are loaded one column at a time. */
 record Slice(int rowCount, long sizeBytes, Supplier<Loader> open) {
     interface Loader {
-        /** Adds the field's value in each row, in the same order for every field. */
-        void load(int fieldId, Values into) throws IOException;
+        /** Adds the field's value in each row, in the same order for every field. It adds a part at a time, and then runs {@code afterPart}. */
+        void load(int fieldId, Values into, Runnable afterPart) throws IOException;
     }
 
     /** The most that a slice may hold, unless one batch or page is larger. */
@@ -33,7 +33,12 @@ record Slice(int rowCount, long sizeBytes, Supplier<Loader> open) {
         return split(batches, HotBatch::rowCount, Slice::sizeOf, limit).stream()
                 .map(part -> new Slice(part.rows(), part.bytes(), () -> {
                     List<HotBatch> joined = TinyBatches.join(part.items(), columns);
-                    return (fieldId, into) -> into.addAll(fieldId, joined);
+                    return (fieldId, into, afterPart) -> {
+                        for (HotBatch rows : joined) {
+                            into.add(fieldId, rows);
+                            afterPart.run();
+                        }
+                    };
                 }))
                 .toList();
     }
@@ -60,9 +65,9 @@ record Slice(int rowCount, long sizeBytes, Supplier<Loader> open) {
                     .sorted(Comparator.comparingInt(Page::order))
                     .map(Page::run)
                     .toList());
-            slices.add(new Slice(part.rows(), part.bytes(), () -> (fieldId, into) -> {
+            slices.add(new Slice(part.rows(), part.bytes(), () -> (fieldId, into, afterPart) -> {
                 for (PageRun run : runs) {
-                    decoder.read(run, fieldId, into);
+                    decoder.read(run, fieldId, into, afterPart);
                 }
             }));
         }

@@ -41,6 +41,7 @@ final class SortingWriter implements AutoCloseable {
     static final class Workspace {
         private final Values values = new Values(false);
         private final RowSorter sorter = new RowSorter();
+        private final Staging staging = new Staging();
         private int[] order = new int[0];
     }
 
@@ -102,8 +103,10 @@ final class SortingWriter implements AutoCloseable {
             }
         }
         int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PAGE_ROWS) & -64;
+        space.staging.arrange(space.order, slice.rowCount());
         for (Column column : columns) {
-            Values values = load(loader, column);
+            Values values = emptyColumn(column);
+            space.staging.load(loader, column.fieldId(), values);
             for (Group group : groups) {
                 group.chunks().add(encoder.encode(column, values, space.order, group.from(), group.to(), pageRows));
             }
@@ -133,8 +136,12 @@ final class SortingWriter implements AutoCloseable {
     }
 
     private Values load(Slice.Loader loader, Column column) throws IOException {
+        loader.load(column.fieldId(), emptyColumn(column), () -> {});
+        return space.values;
+    }
+
+    private Values emptyColumn(Column column) {
         space.values.reset(column.type()).reserve(space.order.length);
-        loader.load(column.fieldId(), space.values);
         return space.values;
     }
 

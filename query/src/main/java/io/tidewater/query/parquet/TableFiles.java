@@ -65,7 +65,7 @@ public final class TableFiles implements ParquetFiles {
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
         List<FileSource> files = new ArrayList<>();
-        try (PageDecoder decoder = new PageDecoder()) {
+        try (PageDecoder decoder = PageDecoder.take()) {
             List<PageRun> groups = new ArrayList<>();
             for (Path input : inputs) {
                 files.add(new FileSource(input));
@@ -110,13 +110,15 @@ public final class TableFiles implements ParquetFiles {
             throws IOException {
         SortingWriter.Workspace kept = spaces.poll();
         SortingWriter.Workspace space = kept == null ? new SortingWriter.Workspace() : kept;
+        List<Written> written;
         try (SortingWriter writer = new SortingWriter(table, fields, how, newPath, space)) {
             for (Slice slice : slices) {
                 writer.add(slice);
             }
-            return writer.finish();
-        } finally {
-            spaces.offer(space);
+            written = writer.finish();
         }
+        // After a failure it may hold a part of a column, so it is not kept then.
+        spaces.offer(space);
+        return written;
     }
 }
