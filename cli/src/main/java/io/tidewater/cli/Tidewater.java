@@ -40,6 +40,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             WatermarksCommand.class,
             WaitCommand.class,
             Bench.class,
+            BenchHistory.class,
             Check.class,
             ClusterCommand.class,
             KeyCommand.class,
