@@ -46,12 +46,13 @@ final class Backfill {
         client.query(readings.createStatement(PRODUCERS)).close();
         Table table = client.table(readings.table());
         List<Producer> producers = IntStream.range(0, PRODUCERS)
-                .mapToObj(index -> table.producer(
-                        ProducerOptions.named("history-" + index).deliveryTimeout(PATIENCE)))
+                .mapToObj(index ->
+                        table.producer(ProducerOptions.named("history-" + index).deliveryTimeout(PATIENCE)))
                 .toList();
         long startNanos = System.nanoTime();
         send(table, producers);
-        List<Token> tokens = producers.stream().map(producer -> producer.flush().join()).toList();
+        List<Token> tokens =
+                producers.stream().map(producer -> producer.flush().join()).toList();
         client.whenReached("durable", tokens, PATIENCE).join();
         result.put("load_seconds", (System.nanoTime() - startNanos) / 1_000_000_000);
         producers.forEach(Producer::close);

@@ -62,9 +62,13 @@ final class Lookups {
                 SELECT ts, feeder_id, energy_wh, voltage, current, quality FROM %s
                 WHERE meter_id = $1 AND ts >= $2 AND ts < $3 ORDER BY ts""".formatted(readings.table());
         timings.time(
-                () -> client.query(sql, meter, Readings.timeOf(from), Readings.timeOf(from + MONTH_HOURS)).toList().stream()
-                        .map(Row::values)
-                        .toList(),
+                () ->
+                        client
+                                .query(sql, meter, Readings.timeOf(from), Readings.timeOf(from + MONTH_HOURS))
+                                .toList()
+                                .stream()
+                                .map(Row::values)
+                                .toList(),
                 expected);
     }
 }

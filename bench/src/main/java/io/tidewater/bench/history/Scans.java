@@ -49,7 +49,9 @@ final class Scans {
                 log.accept(ours.addTo(result));
                 if (duck != null) {
                     log.accept(theirs.addTo(result));
-                    result.put(scan.name() + "_ratio", Math.round(100 * ours.medianMillis() / theirs.medianMillis()) / 100.0);
+                    result.put(
+                            scan.name() + "_ratio",
+                            Math.round(100 * ours.medianMillis() / theirs.medianMillis()) / 100.0);
                 }
             }
         }
@@ -61,7 +63,9 @@ final class Scans {
             statement.execute("SET threads = " + Runtime.getRuntime().availableProcessors());
             statement.execute("SET parquet_metadata_cache = true");
             statement.execute("CREATE VIEW %s AS FROM read_parquet('%s')"
-                    .formatted(readings.table(), copies.resolve("*.parquet").toString().replace("'", "''")));
+                    .formatted(
+                            readings.table(),
+                            copies.resolve("*.parquet").toString().replace("'", "''")));
         }
         return duck;
     }

@@ -18,7 +18,7 @@ final class Timings {
     <T> void time(Supplier<T> query, T expected) {
         long startNanos = System.nanoTime();
         T answer = query.get();
-        millis.add((System.nanoTime() - startNanos) / 1_000 / 1e3);
+        millis.add(Math.round((System.nanoTime() - startNanos) / 1e5) / 10.0);
         if (!answer.equals(expected)) {
             throw new WrongAnswer("%s gave %.300s instead of %.300s".formatted(name, answer, expected));
         }

@@ -11,7 +11,11 @@ import java.util.stream.IntStream;
 
 /** A count and a sum by group over the whole table, both as SQL and as the Java that works out its answer. */
 record Totals(
-        String name, String sql, Predicate<Reading> filter, ToIntFunction<Reading> group, ToLongFunction<Reading> value) {
+        String name,
+        String sql,
+        Predicate<Reading> filter,
+        ToIntFunction<Reading> group,
+        ToLongFunction<Reading> value) {
     record Total(long count, long sum) {
         Total plus(Total other) {
             return new Total(count + other.count, sum + other.sum);
