@@ -100,9 +100,12 @@ public final class SealQueue {
                 || (load.pressure() >= PRESSURE && relieves);
     }
 
-    /** By partition, where the next seal starts if that is beyond the durable end. */
-    public Map<Integer, LogMark> marks() {
+    /** By partition, where the next seal starts. The log hears of durable ends later than this queue does. */
+    public Map<Integer, LogMark> marks(Root root) {
         Map<Integer, LogMark> marks = new HashMap<>();
+        for (int partition = 0; partition < root.boundary().length; partition++) {
+            marks.put(partition, root.end(partition));
+        }
         seals.forEach(seal -> seal.spans.forEach(span -> marks.put(span.partition(), span.to())));
         return marks;
     }

@@ -123,7 +123,7 @@ public final class TableSealer implements AutoCloseable {
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
-        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take()) {
+        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take(known.root())) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
@@ -184,10 +184,11 @@ public final class TableSealer implements AutoCloseable {
     }
 
     /** Returns whether the log had anything. */
-    private boolean take() {
+    private boolean take(Root root) {
         Unsealed unsealed = Deadline.afterMillis(Integer.MAX_VALUE)
                 .await(services.source()
-                        .unsealed(tableId, queue.marks(), services.settings().sealMaxBytes()));
+                        .unsealed(
+                                tableId, queue.marks(root), services.settings().sealMaxBytes()));
         // Read after the take, so that the schema is no older than any batch's.
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);

@@ -63,7 +63,7 @@ class SealQueueTest {
                 .isZero();
         queue.answered(sent.getFirst(), 1);
         assertThat(queue.settle(endingAt(3))).isEqualTo(2);
-        assertThat(queue.marks()).isEmpty();
+        assertThat(queue.marks(endingAt(3))).containsEntry(0, new LogMark(3, 3));
         assertThat(queue.shouldTake(SOME_ROWS, 1)).isTrue();
     }
 
@@ -76,6 +76,6 @@ class SealQueueTest {
         queue.answered(sent.getLast(), 1);
         assertThat(queue.toSend(1_000)).extracting(SealQueue.Attempt::append).containsExactly(first, second);
         assertThat(queue.settle(endingAt(5))).isZero();
-        assertThat(queue.marks()).containsEntry(0, new LogMark(9, 9));
+        assertThat(queue.marks(endingAt(5))).containsEntry(0, new LogMark(9, 9));
     }
 }

@@ -52,7 +52,7 @@ public final class SimulatedSealer {
         queue.toSend(world.nowMillis()).forEach(attempt -> send(attempt, committer.get()));
         long backlogBytes = source.backlogBytes(Tables.ID);
         if (queue.shouldTake(new SealQueue.Load(backlogBytes, backlogBytes, source.pressure()), world.nowMillis())) {
-            try (Unsealed taken = source.unsealed(Tables.ID, queue.marks(), table.settings.sealMaxBytes())
+            try (Unsealed taken = source.unsealed(Tables.ID, queue.marks(known), table.settings.sealMaxBytes())
                     .join()) {
                 seal(known, taken);
             }
