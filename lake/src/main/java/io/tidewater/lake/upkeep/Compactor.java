@@ -120,7 +120,8 @@ final class Compactor implements AutoCloseable {
                     .filter(entry -> !busy.contains(entry.key()))
                     .toList();
             long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
-            jobs.addAll(0, policy.plan(root, free, today, Tasks.nowMillis()));
+            int nodes = duty.cluster().state().members().size();
+            jobs.addAll(0, policy.plan(root, free, nodes, today, Tasks.nowMillis()));
         }
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
                 .mapToLong(MergePolicy.Job::bytes)

@@ -4,6 +4,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
 import java.util.ArrayList;
@@ -21,12 +22,14 @@ import java.util.stream.Collectors;
  * <p>Files are merged within a group: one day's, or the unsplit ones. A merge takes a group's smallest files, and only
  * if it makes even the largest of them several times larger. So a row is rewritten a logarithmic number of times on its
  * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old days
- * under a backfill wait for many more. A group that has gone quiet is tidied up at a small, fixed rate of work.
+ * under a backfill wait until it pauses, or for many more. A group that has gone quiet is tidied up at a small,
+ * fixed rate of work.
  */
 public final class MergePolicy {
     private static final int OLD_DAY_FAN_IN = 100;
     private static final int MAX_INPUTS = 256;
     private static final int MAX_WAITING_FILES = 32;
+    private static final int NODES_PER_WAITING_FILE = 4;
 
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
     private static final long TINY_ROWS = 8_192;
@@ -37,8 +40,8 @@ public final class MergePolicy {
     private static final long QUIET_MILLIS = 3_000;
     private static final long QUIET_ROWS_PER_MILLI = 50;
 
-    /** Longer than the usual time between seals, so a trickle is not rewritten file by file. */
-    private static final long LONE_FILE_MILLIS = 30_000;
+    /** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
+    private static final long PAUSE_MILLIS = 30_000;
 
     /**
      * @param day of every output, unless {@code splitByDay}
@@ -69,11 +72,13 @@ public final class MergePolicy {
      * @param files those that are not settled, and not part of a running merge
      * @param today by the wall clock, which only tells recent days from old ones
      */
-    public List<Job> plan(Root root, Collection<FileEntry> files, long today, long nowMillis) {
+    public List<Job> plan(Root root, Collection<FileEntry> files, int nodes, long today, long nowMillis) {
         Map<Integer, List<FileEntry>> groups =
                 files.stream().collect(Collectors.groupingBy(FileEntry::day, TreeMap::new, Collectors.toList()));
         int newestDay =
-                groups.keySet().stream().mapToInt(Integer::intValue).max().orElse(0);
+                root.manifests().stream().mapToInt(ManifestRef::lastDay).max().orElse(0);
+        // A lookup asks every node at once, so a larger cluster opens more files in the same time.
+        int recentFanIn = Math.clamp(nodes / NODES_PER_WAITING_FILE, settings.fanIn(), MAX_WAITING_FILES);
         Map<Integer, Activity> seen = new HashMap<>();
         List<Job> jobs = new ArrayList<>();
         groups.forEach((day, group) -> {
@@ -85,8 +90,7 @@ public final class MergePolicy {
                     : new Activity(sourceVersion, nowMillis);
             seen.put(day, now);
             boolean recent = day == FileEntry.UNSPLIT || day == newestDay || day == today;
-            int fanIn = recent ? settings.fanIn() : OLD_DAY_FAN_IN;
-            planGroup(root, group, fanIn, nowMillis - now.sinceMillis(), jobs);
+            planGroup(root, group, recent ? recentFanIn : OLD_DAY_FAN_IN, nowMillis - now.sinceMillis(), jobs);
         });
         activity = seen;
         jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));
@@ -99,7 +103,7 @@ public final class MergePolicy {
                 .toList();
         for (int count = dueCount(rest, fanIn, quietMillis); count > 0; count = dueCount(rest, fanIn, quietMillis)) {
             Job job = job(root, List.copyOf(rest.subList(0, count)));
-            if (count == rest.size() && quietMillis < QUIET_MILLIS && fillsSoon(job)) {
+            if (count == rest.size() && quietMillis < QUIET_MILLIS && gainsByWaiting(job)) {
                 return;
             }
             jobs.add(job);
@@ -109,23 +113,27 @@ public final class MergePolicy {
             if (lone.day() == FileEntry.UNSPLIT) {
                 Job job = job(root, List.of(lone));
                 boolean gainsDay = job.splitByDay() || job.day() != FileEntry.UNSPLIT;
-                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= LONE_FILE_MILLIS)) {
+                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= PAUSE_MILLIS)) {
                     jobs.add(job);
                 }
             }
         }
     }
 
-    /** Whether a fast stream's large fresh files would settle below the target size, which a few more will reach. */
-    private boolean fillsSoon(Job job) {
+    /** Whether a few more fresh files would make the results larger: those of each day, or one of the target size. */
+    private boolean gainsByWaiting(Job job) {
+        if (job.splitByDay()) {
+            return job.inputs().size() < MAX_WAITING_FILES;
+        }
         return job.inputs().getFirst().day() == FileEntry.UNSPLIT
-                && !job.splitByDay()
                 && job.bytes() >= settings.settledBytes()
                 && job.bytes() / job.inputs().size() >= settings.targetFileBytes() / MAX_WAITING_FILES;
     }
 
     /** How many of these files, from the smallest on, are due to be merged. */
     private int dueCount(List<FileEntry> ascending, int fanIn, long quietMillis) {
+        // A backfill is when the nodes are busiest, and few queries open its days.
+        boolean deferred = fanIn == OLD_DAY_FAN_IN && quietMillis < PAUSE_MILLIS && ascending.size() < fanIn;
         int due = 0;
         long bytes = 0;
         long totalRows = 0;
@@ -135,7 +143,7 @@ public final class MergePolicy {
             bytes += largest.sizeBytes();
             totalRows += rows;
             if (count > MAX_INPUTS || bytes > settings.targetFileBytes()) {
-                return count > 2 ? count - 1 : 0;
+                return count > 2 && !deferred ? count - 1 : 0;
             }
             boolean grows = count >= fanIn && totalRows >= (fanIn - 1) * rows;
             // The result is settled even if ordering halves it, so waiting for more would save no rewrite.
@@ -147,7 +155,7 @@ public final class MergePolicy {
                     && endsTier
                     && 2 * totalRows >= 3 * rows
                     && totalRows - count * TINY_ROWS <= quietMillis * QUIET_ROWS_PER_MILLI;
-            if (grows || settles || tidies) {
+            if (grows || (settles && !deferred) || tidies) {
                 due = count;
             }
         }

@@ -29,8 +29,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long. */
 public final class MergeWorker implements AutoCloseable {
-    private static final long LARGE_ROWS = 12_000_000;
-    private static final long LARGE_BYTES = 160 << 20;
+    private static final long LARGE_ROWS = 20_000_000;
+    private static final long LARGE_BYTES = 256 << 20;
 
     /** For each thread: one job at work, one fetching or uploading, and one waiting. */
     private static final int JOBS_PER_THREAD = 3;

@@ -84,7 +84,7 @@ public final class SimulatedCommitter implements Office {
         List<FileEntry> free = table.entries(root)
                 .filter(entry -> !entry.isSettled(root.table(), table.settings.settledBytes()))
                 .toList();
-        for (MergePolicy.Job job : policy.plan(root, free, 0, world.nowMillis())) {
+        for (MergePolicy.Job job : policy.plan(root, free, 3, 0, world.nowMillis())) {
             if (job.inputs().stream().allMatch(input -> table.store.containsKey(input.key()))) {
                 List<FileEntry> outputs = table.rows(job.inputs().stream()).stream()
                         .collect(Collectors.groupingBy(

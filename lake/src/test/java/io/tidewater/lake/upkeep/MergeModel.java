@@ -37,6 +37,7 @@ final class MergeModel {
     private final Map<String, FileEntry> files = new LinkedHashMap<>();
     private final Map<String, Map<Integer, Long>> rowsByDay = new HashMap<>();
     private final List<Running> running = new ArrayList<>();
+    private int nodes = 3;
     private long nowMillis;
     private long version;
     private long sealedRows;
@@ -47,6 +48,11 @@ final class MergeModel {
         this.bytesPerRow = bytesPerRow;
         this.settings = Tables.settings(settings);
         this.policy = new MergePolicy(this.settings);
+    }
+
+    MergeModel onNodes(int count) {
+        nodes = count;
+        return this;
     }
 
     /** Seals files at a steady rate, each with live rows and perhaps a backfill over the 14 days before. */
@@ -93,7 +99,7 @@ final class MergeModel {
         List<FileEntry> free = files.values().stream()
                 .filter(entry -> !entry.isSettled(root.table(), settings.settledBytes()) && !busy.contains(entry.key()))
                 .toList();
-        policy.plan(root, free, TODAY, nowMillis)
+        policy.plan(root, free, nodes, TODAY, nowMillis)
                 .forEach(job -> running.add(
                         new Running(job, nowMillis + MERGE_OVERHEAD_MILLIS + job.rows() / MERGED_ROWS_PER_MILLI)));
         if (nowMillis > 300_000) {

@@ -35,12 +35,27 @@ class MergePolicyTest {
     }
 
     @Test
-    void aBackfillOfTwoWeeksIsRewrittenAboutTwiceAndTidiedAfterward() {
-        MergeModel model = new MergeModel(8).run(600, 6, 300_000, 2_500_000);
-        assertThat(model.recentFiles()).isLessThan(35);
-        model.run(1_200, 0, 0, 0);
-        assertThat(model.rewrites()).isLessThan(2.5);
+    void aBackfillOfTwoWeeksIsRewrittenOnceAsItComesAndOnceMoreAfterward() {
+        MergeModel model = new MergeModel(16).run(330, 7, 300_000, 2_500_000);
+        assertThat(model.rewrites()).isLessThan(1.15);
+        assertThat(model.recentFiles()).isLessThan(70);
+        model.run(300, 0, 0, 0);
+        assertThat(model.rewrites()).isLessThan(2.05);
         assertThat(model.fileCount()).isLessThan(100);
+    }
+
+    @Test
+    void aBackfillThatNeverPausesLeavesABoundedNumberOfSmallFiles() {
+        MergeModel model = new MergeModel(16).run(1_200, 7, 300_000, 2_500_000);
+        assertThat(model.rewrites()).isLessThan(2.05);
+        assertThat(model.fileCount()).isLessThan(15 * 100 + 100);
+    }
+
+    @Test
+    void threeHundredWritersAreRewrittenTwiceAndLeaveFarFewerRecentFilesThanNodes() {
+        MergeModel model = new MergeModel(25).onNodes(300).run(900, 20, 1_200_000, 0);
+        assertThat(model.rewrites()).isLessThan(2.05);
+        assertThat(model.recentFiles()).isLessThan(100);
     }
 
     @Test
@@ -55,7 +70,7 @@ class MergePolicyTest {
                 .mapToObj(version -> new FileEntry(
                         Tables.file(0, 0, 1_000, 0, 700 * Tables.DAY), FileEntry.UNSPLIT, version, version))
                 .toList();
-        assertThat(new MergePolicy(Tables.settings()).plan(root, files, 0, 0))
+        assertThat(new MergePolicy(Tables.settings()).plan(root, files, 3, 0, 0))
                 .singleElement()
                 .satisfies(job -> {
                     assertThat(job.inputs()).hasSize(40);
@@ -69,7 +84,7 @@ class MergePolicyTest {
                 new FileEntry(Tables.file(0, 2, 5_000_000, 0, 1), 0, 1, 1),
                 new FileEntry(Tables.file(0, 1, 10, 0, 1), 0, 2, 2));
         MergePolicy policy = new MergePolicy(Tables.settings());
-        assertThat(policy.plan(root, files, 0, 0)).isEmpty();
-        assertThat(policy.plan(root, files, 0, TimeUnit.DAYS.toMillis(1))).isEmpty();
+        assertThat(policy.plan(root, files, 3, 0, 0)).isEmpty();
+        assertThat(policy.plan(root, files, 3, 0, TimeUnit.DAYS.toMillis(1))).isEmpty();
     }
 }
