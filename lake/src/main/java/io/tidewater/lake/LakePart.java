@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.Follower;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.StoredTables;
@@ -60,7 +61,8 @@ public final class LakePart implements AutoCloseable {
         this.compacting = settings.compactionEnabled();
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
-        this.versions = new NodeCatalog(new TableStore(store), cache, tasks, settings.manifestCacheBytes());
+        this.versions = new NodeCatalog(
+                new TableStore(store), cache, tasks, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
         this.sealWriter = new SealWriter(node, parquet, uploader);
         this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks);
         this.roles =
@@ -81,6 +83,7 @@ public final class LakePart implements AutoCloseable {
             ParquetFiles parquet) {
         LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
         Follower.serve(node.peers(), part.versions);
+        PeerPlanners.serve(node, part.versions, part.tasks);
         node.peers()
                 .serve(NodeCatalog.PINS, (query, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
         part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));

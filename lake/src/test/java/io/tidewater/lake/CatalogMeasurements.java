@@ -220,7 +220,10 @@ public final class CatalogMeasurements {
     private static void report(String what, LongStream nanos) {
         long[] sorted = nanos.sorted().toArray();
         System.out.printf(
-                "%s: median %.4f ms, p99 %.4f ms%n",
-                what, sorted[sorted.length / 2] / 1e6, sorted[sorted.length * 99 / 100] / 1e6);
+                "%s: median %.4f ms, p99 %.4f ms, most %.4f ms%n",
+                what,
+                sorted[sorted.length / 2] / 1e6,
+                sorted[sorted.length * 99 / 100] / 1e6,
+                sorted[sorted.length - 1] / 1e6);
     }
 }

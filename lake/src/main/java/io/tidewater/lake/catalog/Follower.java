@@ -3,6 +3,7 @@ package io.tidewater.lake.catalog;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Loop;
 import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.ClusterState;
@@ -125,9 +126,8 @@ public final class Follower implements AutoCloseable {
         try {
             Object first = Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(call, from.changed()));
             if (first instanceof Answer(News news) && news != null) {
-                catalog.adopt(
-                        known == null || news.baseVersion() == 0 ? news.root() : news.appliedTo(known.root()),
-                        news.entries());
+                Root base = known == null || news.baseVersion() == 0 ? null : known.root();
+                catalog.adopt(news.appliedTo(base), news.entries(base, known == null ? _ -> null : known::inMemory));
             }
             return true;
         } catch (TidewaterException e) {

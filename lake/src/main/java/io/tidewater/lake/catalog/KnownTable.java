@@ -84,14 +84,14 @@ final class KnownTable {
         return waiter.completeOnTimeout(null, timeoutMillis, TimeUnit.MILLISECONDS);
     }
 
-    synchronized @Nullable PinnedVersion pin() {
+    synchronized @Nullable PinnedVersion pin(Planners planners) {
         KnownVersion known = newest;
         if (known == null) {
             return null;
         }
         long version = known.version();
         pinCounts.merge(version, 1, Integer::sum);
-        return new PinnedVersion(known, () -> unpin(version));
+        return new PinnedVersion(known, planners, () -> unpin(version));
     }
 
     /** The versions that this node may read. From now on it reads no other below {@code horizon}. */

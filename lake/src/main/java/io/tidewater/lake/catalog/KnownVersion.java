@@ -24,10 +24,12 @@ import org.jspecify.annotations.Nullable;
  * needs no store. Any thread may call.
  */
 public final class KnownVersion {
-    /** Manifests double in size as they age, so a version has only a few of up to this many files. */
     private static final int RESIDENT_FILES = 1_024;
-
+    private static final int RESIDENT_UNSETTLED_FILES = 4_095;
     private static final int REMEMBERED_ROOTS = 32;
+
+    /** How many manifests one reader fetches at a time. */
+    static final int MANIFESTS_AHEAD = 6;
 
     private final Root root;
     private final ManifestCache cache;
@@ -79,7 +81,7 @@ public final class KnownVersion {
                 ref -> entries(ref, deadline).stream().filter(wanted).toList();
         Stream<List<FileEntry>> lists = refs.stream().allMatch(ref -> inMemory(ref) != null)
                 ? refs.stream().map(read)
-                : refs.stream().gather(Gatherers.mapConcurrent(6, read));
+                : refs.stream().gather(Gatherers.mapConcurrent(MANIFESTS_AHEAD, read));
         return lists.flatMap(List::stream);
     }
 
@@ -94,7 +96,7 @@ public final class KnownVersion {
 
     List<ManifestRef> missingResidents() {
         return root.manifests().stream()
-                .filter(ref -> ref.files() <= RESIDENT_FILES && !resident.containsKey(ref.key()))
+                .filter(ref -> isResident(ref) && !resident.containsKey(ref.key()))
                 .toList();
     }
 
@@ -120,8 +122,7 @@ public final class KnownVersion {
 
     /** What a node that knows an older version needs to make this one. */
     News newsSince(long version) {
-
-        return News.between(recentRoot(version).orElse(null), root, resident);
+        return News.between(recentRoot(version).orElse(null), root, this::inMemory);
     }
 
     Optional<Root> recentRoot(long version) {
@@ -159,12 +160,21 @@ public final class KnownVersion {
         return true;
     }
 
-    private @Nullable List<FileEntry> inMemory(ManifestRef ref) {
-        return ref.files() <= RESIDENT_FILES ? resident.get(ref.key()) : cache.find(ref);
+    /**
+     * Manifests double in size as they age, so a version has only a few small ones. A backfill can put thousands of files
+     * beside today's, so those that compaction has yet to finish count as small for longer.
+     */
+    private static boolean isResident(ManifestRef ref) {
+        return ref.files() <= (ref.shelf().settled() ? RESIDENT_FILES : RESIDENT_UNSETTLED_FILES);
+    }
+
+    @Nullable
+    List<FileEntry> inMemory(ManifestRef ref) {
+        return isResident(ref) ? resident.get(ref.key()) : cache.find(ref);
     }
 
     private void remember(ManifestRef ref, List<FileEntry> entries) {
-        if (ref.files() <= RESIDENT_FILES) {
+        if (isResident(ref)) {
             resident.put(ref.key(), entries);
         } else {
             cache.put(ref, entries);

@@ -44,11 +44,13 @@ public final class NodeCatalog {
     private final TableStore store;
     private final FileCache files;
     private final Tasks tasks;
+    private final Planners planners;
     private final ManifestCache cache;
     private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    public NodeCatalog(TableStore store, FileCache files, Tasks tasks, long cacheBytes) {
+    public NodeCatalog(TableStore store, FileCache files, Tasks tasks, long cacheBytes, Planners planners) {
+        this.planners = planners;
         this.files = files;
         this.store = store;
         this.tasks = tasks;
@@ -75,13 +77,13 @@ public final class NodeCatalog {
 
     /** Null if no version is known. */
     public @Nullable PinnedVersion pinKnown(long tableId) {
-        return table(tableId).pin();
+        return table(tableId).pin(planners);
     }
 
     /** The oldest remembered version whose boundary covers the ranges. Nothing keeps its files from being deleted. */
     public @Nullable PinnedVersion oldestWith(long tableId, PositionRanges ranges) {
         KnownVersion known = table(tableId).oldestWith(ranges);
-        return known == null ? null : new PinnedVersion(known, () -> {});
+        return known == null ? null : new PinnedVersion(known, planners, () -> {});
     }
 
     /** Blocks until it has a version with every commit made before this call. Only the store can prove that. */
@@ -142,6 +144,20 @@ public final class NodeCatalog {
             CompletableFuture.delayedExecutor(UNCACHE_MILLIS, TimeUnit.MILLISECONDS, tasks)
                     .execute(() -> replaced.forEach(file -> files.forget(file.key(), file.sizeBytes())));
         }
+    }
+
+    /** Blocks. This node need not know a version that has the manifest. */
+    List<DataFile> prune(Planners.Question question, Deadline deadline) {
+        List<FileEntry> entries = cache.find(question.manifest());
+        if (entries == null) {
+            entries = cache.fetch(question.table(), question.manifest(), deadline);
+            cache.put(question.manifest(), entries);
+        }
+        return entries.stream()
+                .filter(new FilePruner(question.table(), question.filters(), question.afterVersion())::mayMatch)
+                .map(entry -> Keys.describe(
+                        entry.key(), entry.file().sizeBytes(), entry.file().rowCount(), List.of()))
+                .toList();
     }
 
     public PinReport report(PinQuery query) {

@@ -8,17 +8,24 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A hold on one version. Garbage collection asks every node for these. */
 public final class PinnedVersion implements TableVersion {
+    private static final int MANIFESTS_PER_PLANNER = 3;
+    private static final int MAX_MANIFESTS_AT_ONCE = 96;
+
     private final KnownVersion known;
+    private final Planners planners;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    PinnedVersion(KnownVersion known, Runnable release) {
+    PinnedVersion(KnownVersion known, Planners planners, Runnable release) {
+        this.planners = planners;
         this.known = known;
         this.release = release;
     }
@@ -48,10 +55,27 @@ public final class PinnedVersion implements TableVersion {
 
     @Override
     public Stream<DataFile> files(List<ColumnFilter> filters, long @Nullable [] after, Deadline deadline) {
-        FilePruner pruner =
-                new FilePruner(root().table(), filters, after == null ? 0 : known.versionWithin(after, deadline));
+        long afterVersion = after == null ? 0 : known.versionWithin(after, deadline);
+        FilePruner pruner = new FilePruner(root().table(), filters, afterVersion);
         List<ManifestRef> refs =
                 root().manifests().stream().filter(pruner::mayMatch).toList();
+        if (refs.stream().filter(ref -> known.inMemory(ref) == null).count() <= KnownVersion.MANIFESTS_AHEAD) {
+            return files(refs, pruner, deadline);
+        }
+        int atOnce = Math.clamp(
+                (long) MANIFESTS_PER_PLANNER * planners.count(), KnownVersion.MANIFESTS_AHEAD, MAX_MANIFESTS_AT_ONCE);
+        return refs.stream()
+                .gather(Gatherers.mapConcurrent(atOnce, ref -> {
+                    Optional<List<DataFile>> answer = known.inMemory(ref) != null
+                            ? Optional.empty()
+                            : planners.ask(new Planners.Question(root().table(), ref, filters, afterVersion), deadline);
+                    return answer.orElseGet(
+                            () -> files(List.of(ref), pruner, deadline).toList());
+                }))
+                .flatMap(List::stream);
+    }
+
+    private Stream<DataFile> files(List<ManifestRef> refs, FilePruner pruner, Deadline deadline) {
         return known.stream(refs, pruner::mayMatch, deadline).map(FileEntry::file);
     }
 

@@ -102,6 +102,12 @@ public final class Keys {
         return HexFormat.fromHexDigitsToLong(key, start, start + VERSION_DIGITS);
     }
 
+    /** The random part of a versioned object's name, which tells it from all others. */
+    public static long nonce(String key) {
+        int start = key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1;
+        return HexFormat.fromHexDigitsToLong(key, start, start + 16);
+    }
+
     private static String ofCommit(long tableId, CommitId commit, String suffix) {
         return table(tableId) + "metadata/" + stem(commit.version(), commit.nonce()) + suffix;
     }

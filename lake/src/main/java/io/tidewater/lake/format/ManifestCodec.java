@@ -6,6 +6,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -13,9 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
+import org.apache.avro.file.DataFileStream;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFiles;
@@ -23,12 +23,9 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
-import org.apache.iceberg.util.ByteBuffers;
-import org.jspecify.annotations.Nullable;
 
 /** Iceberg v2 manifests, to and from bytes. */
 public final class ManifestCodec {
@@ -67,29 +64,9 @@ public final class ManifestCodec {
     }
 
     public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
-        boolean byDay = ref.shelf().byDay();
-        PartitionSpec spec = IcebergTable.spec(table, byDay);
-        String prefix = Keys.table(table.id());
         List<FileEntry> entries = new ArrayList<>(ref.files());
-        try (InMemoryFileIO io = new InMemoryFileIO()) {
-            // Files in this FileIO are shared by the whole process, so each call needs a name of its own.
-            String name = UUID.randomUUID() + ".avro";
-            io.addFile(name, bytes);
-            try (var reader = ManifestFiles.read(ManifestList.describe(ref, name), io, Map.of(spec.specId(), spec))) {
-                for (var file : reader) {
-                    String key = file.location().substring(file.location().lastIndexOf(prefix));
-                    int day = byDay
-                            ? Objects.requireNonNullElse(file.partition().get(0, Integer.class), FileEntry.NULL_DAY)
-                            : FileEntry.UNSPLIT;
-                    entries.add(new FileEntry(
-                            Keys.describe(key, file.fileSizeInBytes(), file.recordCount(), bounds(file)),
-                            day,
-                            file.dataSequenceNumber(),
-                            file.fileSequenceNumber()));
-                }
-            } finally {
-                io.deleteFile(name);
-            }
+        try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table.id(), ref))) {
+            reader.forEach(entries::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -131,24 +108,5 @@ public final class ManifestCodec {
         return bigint && bytes.length == Integer.BYTES
                 ? Conversions.toByteBuffer(Types.LongType.get(), Bounds.number(bytes, 0))
                 : ByteBuffer.wrap(bytes);
-    }
-
-    private static List<ColumnBounds> bounds(org.apache.iceberg.DataFile file) {
-        Map<Integer, Long> nulls = orEmpty(file.nullValueCounts());
-        Map<Integer, ByteBuffer> lower = orEmpty(file.lowerBounds());
-        Map<Integer, ByteBuffer> upper = orEmpty(file.upperBounds());
-        List<ColumnBounds> bounds = new ArrayList<>(nulls.size());
-        for (Integer fieldId : orEmpty(file.valueCounts()).keySet()) {
-            bounds.add(new ColumnBounds(
-                    fieldId,
-                    nulls.getOrDefault(fieldId, -1L),
-                    ByteBuffers.toByteArray(lower.get(fieldId)),
-                    ByteBuffers.toByteArray(upper.get(fieldId))));
-        }
-        return bounds;
-    }
-
-    private static <V> Map<Integer, V> orEmpty(@Nullable Map<Integer, V> map) {
-        return map == null ? Map.of() : map;
     }
 }

@@ -11,7 +11,6 @@ import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
-import org.apache.iceberg.GenericManifestFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.types.Conversions;
@@ -59,16 +58,6 @@ public final class ManifestList {
             throw new UncheckedIOException(e);
         }
         return bytes.toByteArray();
-    }
-
-    /** The manifest as Iceberg's reader wants it named, without partition summaries. */
-    static ManifestFile describe(ManifestRef ref, String location) {
-        GenericRecord record = record(ref, location);
-        GenericManifestFile manifest = new GenericManifestFile(SCHEMA);
-        for (int field = 0; field < SCHEMA.getFields().size() - 1; field++) {
-            manifest.put(field, record.get(field));
-        }
-        return manifest;
     }
 
     private static GenericRecord record(ManifestRef ref, String location) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.catalog.Planners;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.TableWriter;
@@ -39,7 +40,11 @@ public final class LoneTable implements AutoCloseable {
     /** The catalog of a node that has nothing cached. */
     public NodeCatalog newCatalog() {
         return new NodeCatalog(
-                new TableStore(store), new FakeFiles(Path.of(""), store), tasks, settings.manifestCacheBytes());
+                new TableStore(store),
+                new FakeFiles(Path.of(""), store),
+                tasks,
+                settings.manifestCacheBytes(),
+                Planners.NONE);
     }
 
     public TableWriter.Result commit(Change... changes) {
