@@ -77,6 +77,19 @@ public final class PositionRanges {
         return low < size() && partition(low) == partition && after(low) < position;
     }
 
+    /** Whether every position of the others is among these. */
+    public boolean encloses(PositionRanges others) {
+        for (int range = 0, mine = 0; range < others.size(); range++) {
+            while (mine < size() && endsBefore(mine, others.partition(range), others.through(range))) {
+                mine++;
+            }
+            if (mine == size() || partition(mine) != others.partition(range) || after(mine) > others.after(range)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Whether no range passes the given positions. */
     public boolean liesWithin(long[] positions) {
         for (int range = 0; range < size(); range++) {

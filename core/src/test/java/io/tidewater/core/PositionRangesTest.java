@@ -26,6 +26,8 @@ class PositionRangesTest {
             assertThat(ranges(one).minus(ranges(other))).isEqualTo(ranges(difference));
             assertThat(ranges(one).intersect(ranges(other))).isEqualTo(ranges(both));
             assertThat(ranges(difference).plus(ranges(both))).isEqualTo(ranges(one));
+            assertThat(ranges(other).encloses(ranges(one))).isEqualTo(difference.isEmpty());
+            assertThat(ranges(one).encloses(ranges(both))).isTrue();
             int bit = random.nextInt(PARTITIONS * POSITIONS);
             assertThat(ranges(one).contains(bit / POSITIONS, bit % POSITIONS + 1))
                     .isEqualTo(one.get(bit));

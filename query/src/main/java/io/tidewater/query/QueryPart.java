@@ -2,7 +2,9 @@ package io.tidewater.query;
 
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.EnginePart;
+import io.tidewater.query.scan.RepeatedRollups;
 import io.tidewater.query.scan.ScanService;
+import io.tidewater.query.scan.Scans;
 import io.tidewater.query.sql.plan.Confinement;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.run.Coordinator;
@@ -57,7 +59,8 @@ public final class QueryPart implements AutoCloseable {
         ScanService scans = new ScanService(node, engine, cluster, hotTier, catalog, cache);
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
-        Readers readers = new Readers(cuts, catalog, scans, derived.views(), derived.searches());
+        Scans remembering = new RepeatedRollups(scans, cluster, node.memoryBytes() / 512);
+        Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         return new QueryPart(scans, derived, new Coordinator(node, engine, cluster, readers, writer, systemTables));
     }
 

@@ -37,7 +37,8 @@ public final class StorePolicy implements AutoCloseable {
     private static final long MAX_BACKOFF_MILLIS = 2_000;
     private static final long STALL_MILLIS = 1_000;
     private static final long PATIENT_BYTES_PER_MILLI = 1_000;
-    private static final int SMALL_READ_BYTES = 512 << 10;
+    private static final int SMALL_BYTES = 512 << 10;
+    private static final int MAX_HEDGED_WRITE_BYTES = 4 << 20;
     /** Long enough for one more probe, so that a read never fails on news that is already out of date. */
     private static final long RECOVERY_GRACE_MILLIS = 400;
 
@@ -47,7 +48,7 @@ public final class StorePolicy implements AutoCloseable {
     public enum Mode {
         /** Retried and hedged. It fails quickly while the store is known to be down. */
         READ,
-        /** Retried, so it must be safe to apply twice. It waits out an outage. */
+        /** Retried, so it must be safe to apply twice. It waits out an outage, and is hedged if small and urgent. */
         WRITE,
         /** Sent at most once. */
         ONCE
@@ -98,12 +99,15 @@ public final class StorePolicy implements AutoCloseable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Hedging smallReads = new Hedging();
     private final Hedging largeReads = new Hedging();
+    private final Hedging smallWrites = new Hedging();
+    private final Hedging largeWrites = new Hedging();
     private final Map<Kind, LongAdder> failures = new EnumMap<>(Kind.class);
     private final long attemptTimeoutMillis;
     private final RequestGate gate;
     private final HealthMonitor health;
     private final LongAdder attempts;
-    private final LongAdder hedges;
+    private final LongAdder hedgedReads;
+    private final LongAdder hedgedWrites;
 
     /** {@code labels} ends the name of each metric, and may be empty. */
     public StorePolicy(int maxRequests, long attemptTimeoutMillis, Runnable probe, Metrics metrics, String labels) {
@@ -111,7 +115,8 @@ public final class StorePolicy implements AutoCloseable {
         gate = new RequestGate(new RequestWindow(maxRequests, System.nanoTime()));
         health = new HealthMonitor(probe, () -> gate.adjust(RequestWindow::collapse), executor);
         attempts = metrics.counter("store_requests_total" + labels, "Requests sent to the store, with retries");
-        hedges = metrics.counter("store_hedged_reads_total" + labels, "Second copies sent of slow reads");
+        hedgedWrites = metrics.counter("store_hedged_writes_total" + labels, "Second copies sent of slow writes");
+        hedgedReads = metrics.counter("store_hedged_reads_total" + labels, "Second copies sent of slow reads");
         for (Kind kind : Kind.values()) {
             String name = kind.name().toLowerCase(Locale.ROOT);
             failures.put(
@@ -194,30 +199,30 @@ public final class StorePolicy implements AutoCloseable {
         }
     }
 
-    /** One attempt and, for a slow read, a second copy of it. The first answer wins. */
+    /** One attempt and, if it is slow, perhaps a second copy of it. The first answer wins. */
     private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         Patience patience = new Patience(request.sentBytes(), callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
-        Hedging hedging = request.sizeBytes() <= SMALL_READ_BYTES ? smallReads : largeReads;
+        Hedging hedging = hedgingOf(request, priority);
         CompletionService<T> finished = new ExecutorCompletionService<>(executor);
         List<Future<T>> sent = new ArrayList<>();
         boolean hedged = false;
         try {
             sent.add(send(request, finished));
             Future<T> first = null;
-            if (read && hedging.delayMillis() < STALL_MILLIS) {
+            if (hedging != null && hedging.delayMillis() < STALL_MILLIS) {
                 Deadline deadline = patience.deadline();
                 first = poll(finished, deadline.atMostMillis(hedging.delayMillis()));
                 hedged = first == null && !deadline.hasPassed() && hedging.trySpend() && gate.tryEnter(priority);
                 if (hedged) {
-                    hedges.increment();
+                    (read ? hedgedReads : hedgedWrites).increment();
                     sent.add(send(request, finished));
                 }
             }
             T answer = firstAnswer(first, finished, sent.size(), patience, read);
-            if (read) {
+            if (hedging != null) {
                 hedging.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
             }
             health.answered();
@@ -235,6 +240,21 @@ public final class StorePolicy implements AutoCloseable {
                 gate.leave();
             }
         }
+    }
+
+    /** A commit waits for the slowest of its objects. A write without a body may begin an upload, and is sent once. */
+    private @Nullable Hedging hedgingOf(Request<?> request, Priority priority) {
+        long sizeBytes = request.sizeBytes();
+        if (request.mode() == Mode.READ) {
+            return sizeBytes <= SMALL_BYTES ? smallReads : largeReads;
+        }
+        if (request.mode() == Mode.WRITE
+                && priority == Priority.URGENT
+                && sizeBytes > 0
+                && sizeBytes <= MAX_HEDGED_WRITE_BYTES) {
+            return sizeBytes <= SMALL_BYTES ? smallWrites : largeWrites;
+        }
+        return null;
     }
 
     private <T> Future<T> send(Request<T> request, CompletionService<T> finished) {

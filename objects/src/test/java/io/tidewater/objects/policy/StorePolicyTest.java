@@ -21,6 +21,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
 class StorePolicyTest {
@@ -91,14 +93,15 @@ class StorePolicyTest {
         assertThat(hedging.delayMillis()).isBetween(90L, 96L);
     }
 
-    @Test
-    void hedgeAnswersForAStuckReadWhichIsThenCancelled() throws InterruptedException {
+    @ParameterizedTest
+    @EnumSource(names = {"READ", "WRITE"})
+    void hedgeAnswersForAStuckRequestWhichIsThenCancelled(Mode mode) throws InterruptedException {
         AtomicInteger attempts = new AtomicInteger();
         CountDownLatch cancelled = new CountDownLatch(1);
         try (StorePolicy policy = new StorePolicy(8, 3_600_000, () -> {}, new Metrics(), "")) {
-            Request<String> read = new Request<>(
-                    Mode.READ, "read", 0, () -> attempts.incrementAndGet() == 1 ? hang(cancelled) : "second");
-            assertThat(policy.perform(read, URGENT, NEVER)).isEqualTo("second");
+            Request<String> request = new Request<>(
+                    mode, "answer", 1, () -> attempts.incrementAndGet() == 1 ? hang(cancelled) : "second");
+            assertThat(policy.perform(request, URGENT, NEVER)).isEqualTo("second");
             cancelled.await();
         }
     }

@@ -1,10 +1,14 @@
 package io.tidewater.query.rollup;
 
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Columns;
 import io.tidewater.query.column.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +72,29 @@ public record Rollup(List<Key> keys, List<Measure> measures) {
                                 .filter(measure -> !measure.countsRows())
                                 .map(Measure::column))
                 .toList();
+    }
+
+    /** Merges a few thousand partial rows into one for each group. Their columns are taken by order. */
+    public List<ColumnBatch> merge(List<ColumnBatch> partials) {
+        List<Column> columns = resultColumns();
+        List<Key> sameKeys = columns.stream()
+                .limit(keys.size())
+                .map(column -> new Key(column, 1))
+                .toList();
+        List<Measure> merges = new ArrayList<>();
+        for (Measure measure : measures) {
+            Function function = measure.function() == Function.COUNT ? Function.SUM_OF_COUNTS : measure.function();
+            merges.add(new Measure(function, columns.get(keys.size() + merges.size())));
+        }
+        Groups groups = new Groups(new Rollup(sameKeys, merges));
+        int count = partials.stream().mapToInt(ColumnBatch::rowCount).sum();
+        Columns.Loader<RuntimeException> rows =
+                (index, into) -> partials.forEach(batch -> into.add(batch.column(index), 0, batch.rowCount()));
+        groups.add(
+                Columns.of(rows, new Values(false)), IntStream.range(0, count).toArray(), count);
+        BatchBuilder merged = new BatchBuilder(columns);
+        groups.drainTo(merged, () -> {});
+        return count == 0 ? List.of() : List.of(merged.build());
     }
 
     public List<Column> resultColumns() {

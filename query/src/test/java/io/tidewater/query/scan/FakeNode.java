@@ -35,6 +35,7 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
     final DuckEngine engine;
     final SparseCache cache;
     final ScanService scans;
+    final Scans remembering;
     /** Hot rows and catalog versions that have not been closed. */
     final AtomicInteger pins = new AtomicInteger();
 
@@ -61,6 +62,7 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
         engine = new DuckEngine(network.context());
         cache = new SparseCache(store, directory);
         scans = new ScanService(network.context(), engine, this, this, this, cache);
+        remembering = new RepeatedRollups(scans, this, 1 << 20);
     }
 
     double metric(String name) {

@@ -302,9 +302,34 @@ class ScanServiceTest {
         assertThat(Results.rowsOf(scan(request).drain())).hasSize((int) named).containsOnly(List.of(7L));
     }
 
+    @Test
+    void aRepeatedRollupReadsNothingAgainAfterCompactionButAllAfterANewEpoch() {
+        write(60, 300);
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        List<Long> counts = new ArrayList<>();
+        List<Long> files = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            if (round == 2) {
+                IntStream.range(0, PARTITIONS).forEach(table::startEpoch);
+            }
+            IDS.forEach(table::seal);
+            table.compact(Cut.NO_FLOOR);
+            Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
+            counts.add(Results.rowsOf(result.drain()).stream()
+                    .mapToLong(row -> (Long) row.getFirst())
+                    .sum());
+            files.add(result.statistics().cold().files());
+        }
+        assertThat(counts).containsOnly(counts.getFirst());
+        assertThat(files).map(count -> count > 0).containsExactly(true, false, true);
+    }
+
     private Map<Object, BigDecimal> totalsOf(Cut cut, List<ColumnFilter> filters, ScanRequest.Fragment fragment) {
         Map<Object, BigDecimal> totals = new HashMap<>();
-        Results.rowsOf(scan(new ScanRequest(cut, null, SCHEMA.columns(), filters, fragment))
+        Scans coordinator = nodes.get(random.nextInt(nodes.size())).remembering;
+        Results.rowsOf(coordinator
+                        .scan(new ScanRequest(cut, null, SCHEMA.columns(), filters, fragment), soon())
                         .drain())
                 .stream()
                 .filter(row -> row.get(1) != null)
@@ -518,7 +543,7 @@ class ScanServiceTest {
     }
 
     private Scans.Result scan(ScanRequest request) {
-        return nodes.getFirst().scans.scan(request, soon());
+        return nodes.getFirst().remembering.scan(request, soon());
     }
 
     private static ScanRequest all(Cut cut, String sql) {
