@@ -36,8 +36,14 @@ final class ChunkEncoder implements AutoCloseable {
      */
     record Page(int offset, int firstRow, int nullCount, Extent extent) {}
 
-    /** A dictionary page, if there is one, and the data pages. */
-    record Chunk(byte[] bytes, long uncompressedBytes, CompressionCodec codec, Encoding encoding, List<Page> pages) {
+    /** A dictionary page, if there is one, and the data pages. They lie at {@code start} in the encoder's output. */
+    record Chunk(
+            int start,
+            int length,
+            long uncompressedBytes,
+            CompressionCodec codec,
+            Encoding encoding,
+            List<Page> pages) {
         Extent extent() {
             return pages.stream().map(Page::extent).reduce(Extent.Special.EMPTY, Extent::union);
         }
@@ -52,7 +58,7 @@ final class ChunkEncoder implements AutoCloseable {
     private final Dictionary dictionary = new Dictionary();
     private final Bytes page = new Bytes();
     private final Bytes compressed = new Bytes();
-    private final Bytes chunk = new Bytes();
+    private final Bytes out;
     /** The chunk's values in order, without its nulls. */
     private long[] present = new long[0];
     /** A bit for each row of the chunk that has a value. */
@@ -62,6 +68,11 @@ final class ChunkEncoder implements AutoCloseable {
     private final Map<Integer, Integer> plainChunksLeft = new HashMap<>();
 
     private long savedBytes;
+
+    /** Each chunk is added to {@code out}. */
+    ChunkEncoder(Bytes out) {
+        this.out = out;
+    }
 
     /**
      * Encodes the rows {@code order[from..to)}.
@@ -75,7 +86,7 @@ final class ChunkEncoder implements AutoCloseable {
             throw new IllegalStateException("Column %s is NOT NULL and has a null".formatted(column.name()));
         }
         Encoding encoding = chooseEncoding(column, values, count);
-        chunk.at = 0;
+        int start = out.at;
         savedBytes = 0;
         boolean compress = false;
         List<Page> pages = new ArrayList<>();
@@ -90,7 +101,7 @@ final class ChunkEncoder implements AutoCloseable {
                     fillPage(column, values, encoding, row, size, first, end);
                 }
             }
-            pages.add(new Page(chunk.at, row, size - (end - first), Extent.of(values, present, first, end)));
+            pages.add(new Page(out.at - start, row, size - (end - first), Extent.of(values, present, first, end)));
             writePage(
                     new PageHeader()
                             .setType(PageType.DATA_PAGE)
@@ -99,7 +110,7 @@ final class ChunkEncoder implements AutoCloseable {
             first = end;
         }
         CompressionCodec codec = compress ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
-        return new Chunk(Arrays.copyOf(chunk.array, chunk.at), chunk.at + savedBytes, codec, encoding, pages);
+        return new Chunk(start, out.at - start, out.at - start + savedBytes, codec, encoding, pages);
     }
 
     @Override
@@ -113,9 +124,9 @@ final class ChunkEncoder implements AutoCloseable {
             defined = new long[Math.ceilDiv(rows, 64)];
         }
         long[] words = values.words;
-        long[] out = present;
+        long[] gathered = present;
         for (int row = 0; row < rows; row++) {
-            out[row] = words[order[from + row]];
+            gathered[row] = words[order[from + row]];
         }
         return values.hasNulls ? dropNulls(values.nulls, order, from, rows) : rows;
     }
@@ -219,7 +230,7 @@ final class ChunkEncoder implements AutoCloseable {
         header.setUncompressed_page_size(page.at)
                 .setCompressed_page_size(body.at)
                 .setCrc(Bytes.checksum(body.array, 0, body.at));
-        Util.writePageHeader(header, chunk);
-        chunk.write(body.array, 0, body.at);
+        Util.writePageHeader(header, out);
+        out.write(body.array, 0, body.at);
     }
 }

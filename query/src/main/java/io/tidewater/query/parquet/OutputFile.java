@@ -75,7 +75,8 @@ final class OutputFile {
         return sizeBytes;
     }
 
-    void addRowGroup(int rows, List<Chunk> chunks) throws IOException {
+    /** @param encoded holds the chunks */
+    void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded) throws IOException {
         int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
@@ -85,9 +86,9 @@ final class OutputFile {
                 group.setTotal_byte_size(group.getTotal_byte_size() + chunk.uncompressedBytes());
                 extents[index] = extents[index].union(chunk.extent());
                 nullCounts[index] += chunk.nullCount();
-                checksums.writeInt(Bytes.checksum(chunk.bytes(), 0, chunk.bytes().length));
-                out.write(chunk.bytes());
-                sizeBytes += chunk.bytes().length;
+                checksums.writeInt(Bytes.checksum(encoded, chunk.start(), chunk.length()));
+                out.write(encoded, chunk.start(), chunk.length());
+                sizeBytes += chunk.length();
             }
         }
         groups.add(group.setTotal_compressed_size(sizeBytes - group.getFile_offset()));
@@ -145,7 +146,7 @@ final class OutputFile {
                         chunk.codec(),
                         rows,
                         chunk.uncompressedBytes(),
-                        chunk.bytes().length,
+                        chunk.length(),
                         sizeBytes + chunk.pages().getFirst().offset())
                 .setStatistics(new Statistics()
                         .setNull_count(chunk.nullCount())
@@ -188,7 +189,7 @@ final class OutputFile {
         OffsetIndex index = new OffsetIndex();
         for (int number = 0; number < pages.size(); number++) {
             Page page = pages.get(number);
-            int end = number + 1 < pages.size() ? pages.get(number + 1).offset() : chunk.bytes().length;
+            int end = number + 1 < pages.size() ? pages.get(number + 1).offset() : chunk.length();
             index.addToPage_locations(
                     new PageLocation(sizeBytes + page.offset(), end - page.offset(), page.firstRow()));
         }

@@ -3,6 +3,7 @@ package io.tidewater.query.parquet;
 import io.tidewater.core.Cut;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Bytes;
 import io.tidewater.query.column.Values;
 import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.parquet.ChunkEncoder.Chunk;
@@ -42,6 +43,7 @@ final class SortingWriter implements AutoCloseable {
         private final Values values = new Values(false);
         private final RowSorter sorter = new RowSorter();
         private final Staging staging = new Staging();
+        private final Bytes encoded = new Bytes();
         private int[] order = new int[0];
     }
 
@@ -55,7 +57,7 @@ final class SortingWriter implements AutoCloseable {
     private final Merge how;
     private final Supplier<Path> newPath;
     private final Workspace space;
-    private final ChunkEncoder encoder = new ChunkEncoder();
+    private final ChunkEncoder encoder;
     private final Map<Long, OutputFile> openByDay = new TreeMap<>();
     private final List<Written> written = new ArrayList<>();
     private final List<Path> unclaimed = new ArrayList<>();
@@ -69,6 +71,7 @@ final class SortingWriter implements AutoCloseable {
         this.how = how;
         this.newPath = newPath;
         this.space = space;
+        this.encoder = new ChunkEncoder(space.encoded);
     }
 
     /** Dropped columns stay in files for as long as rows have them, since older cuts still read them. */
@@ -103,6 +106,7 @@ final class SortingWriter implements AutoCloseable {
             }
         }
         int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PAGE_ROWS) & -64;
+        space.encoded.at = 0;
         space.staging.arrange(space.order, slice.rowCount());
         for (Column column : columns) {
             Values values = emptyColumn(column);
@@ -208,7 +212,7 @@ final class SortingWriter implements AutoCloseable {
             file = new OutputFile(unclaimed.getLast(), columns, indexedFields);
             openByDay.put(group.day(), file);
         }
-        file.addRowGroup(group.to() - group.from(), group.chunks());
+        file.addRowGroup(group.to() - group.from(), group.chunks(), space.encoded.array);
         if (file.sizeBytes() >= how.targetFileBytes()) {
             finish(group.day());
         }

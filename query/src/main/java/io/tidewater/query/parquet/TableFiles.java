@@ -10,25 +10,29 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Seals and merges files. A call needs about a fortieth of the node's memory, however many rows it is given. */
+/** Seals and merges files. A call needs about a thirtieth of the node's memory, however many rows it is given. */
 public final class TableFiles implements ParquetFiles {
     private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Cut.NO_FLOOR);
     private static final long RECENT_MILLIS = 600_000;
     private static final int MAX_SLICE_ROWS = 1 << 21;
+    private static final int MAX_IDLE_SPACES = 4;
 
     private final Supplier<Path> newPath;
     private final Slice.Limit limit;
-    private final Queue<SortingWriter.Workspace> spaces = new ArrayBlockingQueue<>(2);
+
+    /** The last one used comes first, so that the collector can take those that only a peak needed. */
+    private final Deque<SoftReference<SortingWriter.Workspace>> spaces = new LinkedBlockingDeque<>(MAX_IDLE_SPACES);
 
     public TableFiles(Supplier<Path> newPath, long memoryBytes) {
         this.newPath = newPath;
@@ -108,7 +112,8 @@ public final class TableFiles implements ParquetFiles {
 
     private List<Written> write(TableDefinition table, BitSet fields, Merge how, List<Slice> slices)
             throws IOException {
-        SortingWriter.Workspace kept = spaces.poll();
+        SoftReference<SortingWriter.Workspace> idle = spaces.pollFirst();
+        SortingWriter.Workspace kept = idle == null ? null : idle.get();
         SortingWriter.Workspace space = kept == null ? new SortingWriter.Workspace() : kept;
         List<Written> written;
         try (SortingWriter writer = new SortingWriter(table, fields, how, newPath, space)) {
@@ -118,7 +123,7 @@ public final class TableFiles implements ParquetFiles {
             written = writer.finish();
         }
         // After a failure it may hold a part of a column, so it is not kept then.
-        spaces.offer(space);
+        spaces.offerFirst(new SoftReference<>(space));
         return written;
     }
 }
