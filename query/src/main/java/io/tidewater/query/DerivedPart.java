@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.query.engine.Engine;
 import io.tidewater.query.search.IndexKind;
 import io.tidewater.query.search.IndexReads;
 import io.tidewater.query.search.SearchFunctions;
@@ -21,10 +22,12 @@ import java.util.stream.Stream;
 final class DerivedPart implements AutoCloseable {
     static final List<Setting<?>> SETTINGS = StageSettings.ALL;
 
+    private final Engine engine;
     private final StageService stages;
     private final RawRows raw;
 
     private DerivedPart(Neighbours parts, ViewCompiler compiler) {
+        this.engine = parts.engine();
         this.raw = new RawRows(parts);
         this.stages = new StageService(
                 parts,
@@ -48,7 +51,7 @@ final class DerivedPart implements AutoCloseable {
     }
 
     Searches searches() {
-        return new IndexReads(stages.reader(), raw);
+        return new IndexReads(engine, stages.reader(), raw);
     }
 
     DerivedStages stages() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +29,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DerivedFaultsTest {
     private static final List<ViewDefinition> VIEWS =
             List.of(Readings.PER_MINUTE, Readings.PER_FEEDER, Readings.TOTAL, Readings.NOTHING);
-    private static final int STEPS = 160;
+    private static final List<ColumnFilter> SOME_FEEDERS_LATELY = List.of(
+            new ColumnFilter(3, Readings.NOW_MICROS - TimeUnit.MINUTES.toMicros(30), null, List.of()),
+            new ColumnFilter(4, null, null, List.of(5L, 2L)));
+    private static final int STEPS = 400;
     private static final int STEPS_BETWEEN_RESTORES = 60;
 
     private final List<Cut> cuts = new ArrayList<>();
@@ -149,9 +154,12 @@ class DerivedFaultsTest {
     private void check(Cut cut) {
         String node = pick(cluster.running());
         ViewDefinition view = pick(VIEWS);
-        assertThat(Readings.read(cluster, node, view, cut))
-                .as("%s at %s", view.sql(), cut)
-                .isEqualTo(Readings.recompute(cluster, view, cut, "true"));
+        boolean isLookup = view.equals(Readings.PER_MINUTE) && table.cut().position(0) % 2 == 0;
+        List<ColumnFilter> filters = isLookup ? SOME_FEEDERS_LATELY : List.of();
+        String where = isLookup ? "feeder IN (2, 5) AND minute >= '2027-01-05 11:30'" : "true";
+        assertThat(Readings.read(cluster, node, view, cut, filters, where))
+                .as("%s where %s at %s", view.sql(), where, cut)
+                .isEqualTo(Readings.recompute(cluster, view, cut, where));
         String search = pick(Readings.SEARCHES);
         assertThat(Readings.search(cluster, node, search, cut))
                 .as("%s at %s", search, cut)

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
+import io.tidewater.query.engine.BatchStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
@@ -23,7 +25,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,6 +141,55 @@ class DerivedLifecycleTest {
         assertThat(Readings.search(cluster, "n3", "leak", table.cut()))
                 .isEqualTo(Readings.testEveryRow(cluster, "leak", table.cut()));
         assertThat(table.queriedRows).hasValue(0);
+    }
+
+    /** The second node has many pages more to send than the first, so it is cut off in the middle of a piece. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReadGoesOnElsewhereWhenANodeDiesAfterItsFirstRows(boolean saved) {
+        ViewDefinition perRow = Readings.view(106, "SELECT feeder, wh, count(*) AS n FROM readings GROUP BY ALL");
+        start(List.of(perRow), List.of(INDEX));
+        int[] firstRows = {0, 60_000, 260_000};
+        for (int partition = 0; partition < 2; partition++) {
+            BatchBuilder rows = new BatchBuilder(Readings.COLUMNS);
+            for (int row = firstRows[partition]; row < firstRows[partition + 1]; row++) {
+                rows.addRow(Readings.NOW, partition, row, "oil");
+            }
+            table.write(partition, rows.build());
+        }
+        cluster.awaitCaughtUp(perRow.id());
+        cluster.awaitCaughtUp(INDEX.id());
+        if (saved) {
+            awaitSaved(perRow.id(), INDEX.id());
+            // The third node commits the manifests, so after one more save it is sure to know of the first.
+            table.move(2, "n3");
+            awaitSaved(perRow.id(), INDEX.id());
+        }
+
+        try (BatchStream partials = Readings.partials(cluster, "n3", perRow, table.cut(), List.of());
+                BatchStream hits = Readings.hits(cluster, "n3", "oil", table.cut())) {
+            Map<BatchStream, List<ColumnBatch>> read = Map.of(partials, new ArrayList<>(), hits, new ArrayList<>());
+            read.forEach((stream, batches) -> {
+                while (batches.stream().mapToInt(ColumnBatch::rowCount).sum() < firstRows[1]) {
+                    batches.add(stream.next());
+                }
+            });
+            cluster.kill("n2");
+            read.forEach((stream, batches) -> {
+                batches.addAll(stream.drain());
+                int wh = stream.equals(partials) ? 1 : 4;
+                long[] values = batches.stream()
+                        .flatMapToLong(
+                                batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(wh)::longAt))
+                        .sorted()
+                        .toArray();
+                assertThat(Arrays.equals(
+                                values, LongStream.range(0, firstRows[2]).toArray()))
+                        .as("each row comes once, of %d", values.length)
+                        .isTrue();
+            });
+        }
+        assertThat(table.queriedRows.get() == 0).isEqualTo(saved);
     }
 
     /** The offset is that of a flipped bit in the header, in a column or, from the end, in the footer; 0 deletes. */

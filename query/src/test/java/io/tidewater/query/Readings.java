@@ -20,6 +20,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -110,13 +111,25 @@ final class Readings {
             List<ColumnFilter> keyFilters,
             String where) {
         StageCluster.Node node = cluster.node(nodeId);
-        TableDefinition table = cluster.table.definition();
-        ViewPlan plan = node.compiler().compile(table, view, deadline());
-        Views.Read read = new Views.Read(table, view, plan, cut, keyFilters, List.of());
-        try (BatchStream partials = node.derived().views().partials(read, deadline())) {
+        ViewPlan plan = node.compiler().compile(cluster.table.definition(), view, deadline());
+        try (BatchStream partials = partials(cluster, nodeId, view, cut, keyFilters)) {
             return query(
                     node, plan.finalSql("readings"), where, new Input.Batches(partials.columns(), partials.drain()));
         }
+    }
+
+    /** The filters are for {@link #PER_MINUTE}, whose feeder has the field ID of the table's. */
+    static BatchStream partials(
+            StageCluster cluster, String nodeId, ViewDefinition view, Cut cut, List<ColumnFilter> keyFilters) {
+        StageCluster.Node node = cluster.node(nodeId);
+        TableDefinition table = cluster.table.definition();
+        ViewPlan plan = node.compiler().compile(table, view, deadline());
+        List<ColumnFilter> rowFilters = keyFilters.stream()
+                .filter(filter -> filter.fieldId() == FEEDER.fieldId())
+                .toList();
+        return node.derived()
+                .views()
+                .partials(new Views.Read(table, view, plan, cut, keyFilters, rowFilters), deadline());
     }
 
     static List<List<Object>> recompute(StageCluster cluster, ViewDefinition view, Cut cut, String where) {
@@ -128,20 +141,26 @@ final class Readings {
     }
 
     static List<List<Object>> search(StageCluster cluster, String nodeId, String search, Cut cut) {
-        StageCluster.Node node = cluster.node(nodeId);
-        Searches.Read read =
-                new Searches.Read(cluster.table.definition(), INDEX, search, cut, allColumns(cluster, cut), List.of());
-        try (BatchStream rows = node.derived().searches().matches(read, deadline())) {
-            return query(node, "FROM readings", "true", new Input.Stream(rows));
-        }
+        return byPosition(hits(cluster, nodeId, search, cut));
+    }
+
+    static BatchStream hits(StageCluster cluster, String nodeId, String search, Cut cut) {
+        Searches.Read read = new Searches.Read(
+                cluster.table.definition(), INDEX, search, cut, allColumns(cluster, cut), List.of(), null, null);
+        return cluster.node(nodeId).derived().searches().matches(read, deadline());
     }
 
     static List<List<Object>> testEveryRow(StageCluster cluster, String search, Cut cut) {
-        return query(
-                cluster.node(cluster.running().getFirst()),
-                "FROM readings",
-                "matches(note, '%s')".formatted(search),
-                cluster.table.rowsAt(cut, null, allColumns(cluster, cut)));
+        Map<String, Input> rows = Map.of("readings", cluster.table.rowsAt(cut, null, allColumns(cluster, cut)));
+        Statement statement = new Statement("FROM readings WHERE matches(note, $1)", List.of(search), rows);
+        return byPosition(cluster.node(cluster.running().getFirst()).engine().run(statement, deadline()));
+    }
+
+    private static List<List<Object>> byPosition(BatchStream rows) {
+        return Results.rowsOf(rows.drain()).stream()
+                .sorted(Comparator.<List<Object>, Integer>comparing(row -> (Integer) row.get(0))
+                        .thenComparing(row -> (Long) row.get(1)))
+                .toList();
     }
 
     private static List<Column> allColumns(StageCluster cluster, Cut cut) {

@@ -114,6 +114,49 @@ class ViewsAndSearchTest {
         assertThat(error.get("message").asText()).contains("position 6");
     }
 
+    /** Adding an empty string to the column keeps the index out of a query. */
+    @Test
+    void hitsThatNodesSumUpOrRankGiveTheAnswerOfEveryRow() {
+        createTable("logs", "");
+        cluster.sql(0, "CREATE SEARCH INDEX log_words ON logs (note)");
+        String insert = """
+                INSERT INTO logs SELECT
+                    CASE WHEN hash(i) % 50 > 0 THEN TIMESTAMP '2027-01-01' + to_seconds((hash(i, 1) % 900)::INTEGER) END,
+                    nullif(i % 7, 6), i,
+                    repeat('oil ', (hash(i, 2) % 6)::INTEGER) || repeat('leak oily ', (hash(i, 3) % 4)::INTEGER)
+                        || repeat('pole ', (hash(i, 4) % 40)::INTEGER)
+                FROM range($1, $1 + 6000) r(i)""";
+        List<String> queries = List.of(
+                "SELECT date_trunc('minute', ts), count(*), sum(wh), max(feeder) FROM logs WHERE @ GROUP BY 1",
+                "SELECT feeder, min(wh), avg(feeder) FROM logs WHERE @ AND ts > '2027-01-01 00:05' AND feeder IN (1, 2) GROUP BY 1",
+                "SELECT count(*) FROM logs WHERE @",
+                "SELECT count(*), min(ts) FROM logs WHERE @ AND feeder < 0",
+                "SELECT count(*) FROM logs WHERE @ AND wh < 99.5",
+                "SELECT wh, snippet(note, ?) FROM logs WHERE @ ORDER BY score(note, ?) DESC, wh LIMIT 10",
+                "SELECT wh, score(note, ?) s FROM logs WHERE @ AND feeder = 3 ORDER BY s DESC, wh DESC LIMIT 5 OFFSET 70",
+                "SELECT wh FROM logs WHERE @ AND wh % 100 = 7 ORDER BY score(note, ?) DESC, wh LIMIT 5",
+                "SELECT wh FROM logs WHERE @ ORDER BY score(note, 'pole') DESC, wh LIMIT 5",
+                "SELECT wh FROM logs WHERE @ ORDER BY score(note, ?), wh LIMIT 5",
+                "SELECT wh FROM logs WHERE @ AND feeder > 1 ORDER BY ts DESC, wh LIMIT 20",
+                "SELECT wh FROM logs WHERE @ ORDER BY ts NULLS FIRST, wh LIMIT 300");
+        List<String> searches = List.of("oil", "\"oil leak\" OR pole", "oil* -pole", "oyl~1 leak", "NOT leak");
+        for (int round = 0; round < searches.size(); round++) {
+            cluster.sql(round % 3, insert.replace("$1", Integer.toString(6_000 * round)));
+            if (round % 2 == 1) {
+                await(write("logs", "durable"), "index:log_words");
+            }
+            for (String query : queries) {
+                String search = "'" + searches.get(round) + "'";
+                String indexed = query.replace("@", "matches(note, ?)").replace("?", search);
+                assertSame(indexed, indexed.replace("matches(note,", "matches(note || '',"));
+            }
+        }
+        assertThat(rows("EXPLAIN " + queries.getFirst().replace("@", "matches(note, 'oil')")))
+                .contains("log_words, partial aggregate");
+        assertThat(rows("EXPLAIN FROM logs WHERE matches(note, 'oil') ORDER BY score(note, 'oil') DESC LIMIT 3"))
+                .contains("log_words, best hits");
+    }
+
     private void createTable(String name, String options) {
         cluster.sql(
                 0,

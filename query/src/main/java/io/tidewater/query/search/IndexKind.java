@@ -8,21 +8,23 @@ import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Statement;
-import io.tidewater.query.stage.Candidates;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.stage.Expiry;
+import io.tidewater.query.stage.Finder;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceKind;
 import io.tidewater.query.stage.PieceWriter;
 import io.tidewater.query.stage.Selection;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,7 @@ import org.jspecify.annotations.Nullable;
  * file, where fetching it from Parquet would cost a page's decompression for each column.
  */
 public final class IndexKind implements PieceKind {
-    private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20);
-    private static final long MAX_HEAP_MERGE_BYTES = 24 << 20;
+    private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20, 8_192, 64);
 
     private final Engine engine;
     private final int textFieldId;
@@ -77,37 +78,88 @@ public final class IndexKind implements PieceKind {
     /** Rows without a text are left out, since not even a search for what is absent matches them. */
     @Override
     public void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
-        Column text = plainlyNamed(table.schema().find(textFieldId).orElseThrow());
-        int textIndex = inputColumns(table).indexOf(text);
-        String sql = "SELECT * FROM raw WHERE %s IS NOT NULL".formatted(text.name());
-        boolean isLiveStep = rows instanceof Input.TableRows;
-        try (BatchStream stream = engine.run(new Statement(sql, List.of(), Map.of("raw", rows)), deadline);
-                SplitWriter split = new SplitWriter(isLiveStep ? null : out.scratchPath())) {
-            for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
-                out.addInOrder(batch);
-                ColumnVector texts = batch.column(textIndex);
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    split.add(texts.textAt(row));
+        List<Column> columns = inputColumns(table);
+        int textIndex = textIndex(columns);
+        try (SplitWriter split = new SplitWriter(out)) {
+            if (rows instanceof Input.TableRows live && live.files().isEmpty() && live.floor() == null) {
+                for (ColumnBatch batch : pack(rowsWhere(live.hot(), (_, _) -> true), columns)) {
+                    out.addInOrder(batch);
+                    split.add(batch.column(textIndex));
+                }
+            } else {
+                String sql = "SELECT * FROM raw WHERE %s IS NOT NULL"
+                        .formatted(columns.get(textIndex).name());
+                try (BatchStream stream = engine.run(new Statement(sql, List.of(), Map.of("raw", rows)), deadline)) {
+                    for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
+                        out.addInOrder(batch);
+                        split.add(batch.column(textIndex));
+                    }
                 }
             }
-            split.finish(out);
+            split.finish();
         }
+    }
+
+    private int textIndex(List<Column> columns) {
+        return columns.stream().map(Column::fieldId).toList().indexOf(textFieldId);
+    }
+
+    /** The runs of rows that have a text and pass the test. */
+    private List<HotBatch> rowsWhere(List<HotBatch> batches, BiPredicate<ColumnVector, Integer> test) {
+        List<HotBatch> runs = new ArrayList<>();
+        for (HotBatch hot : batches) {
+            int index = hot.batch().indexOf(textFieldId);
+            ColumnVector texts = index < 0 ? null : hot.batch().column(index);
+            for (int from = hot.fromRow(), to; texts != null && from < hot.toRow(); from = to + 1) {
+                to = from;
+                while (to < hot.toRow() && !texts.isNull(to) && test.test(texts, to)) {
+                    to++;
+                }
+                if (to > from) {
+                    runs.add(new HotBatch(hot.partition(), hot.firstPosition(), hot.batch(), from, to));
+                }
+            }
+        }
+        return runs;
+    }
+
+    private static List<ColumnBatch> pack(List<HotBatch> rows, List<Column> columns) {
+        List<ColumnBatch> batches = new ArrayList<>();
+        RowFilter packer = new RowFilter(columns, List.of(), columns, batches::add);
+        packer.addAll(rows, () -> {});
+        packer.flush();
+        return batches;
     }
 
     /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
     @Override
     public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
-        long bytes = pieces.stream().mapToLong(Piece::sizeBytes).sum();
-        try (SplitWriter split = new SplitWriter(bytes <= MAX_HEAP_MERGE_BYTES ? null : out.scratchPath())) {
-            pieces.forEach(out::addAll);
-            split.addAll(pieces.stream().map(Split::of).toList());
-            split.finish(out);
+        try (SplitWriter split = new SplitWriter(out)) {
+            for (Piece piece : pieces) {
+                out.addAll(piece);
+                if (piece.isStorable()) {
+                    split.add(Split.of(piece));
+                    continue;
+                }
+                // Going through the texts again is quicker than joining many small dictionaries.
+                for (Piece.Block block : piece.blocks()) {
+                    ColumnBatch batch = piece.read(block);
+                    split.add(batch.column(batch.indexOf(textFieldId)));
+                }
+            }
+            split.finish();
         }
     }
 
     @Override
-    public Function<Piece, Candidates> finder(Selection selection) {
-        Query query = new Search(Objects.requireNonNull(selection.search())).toQuery(Split.FIELD);
-        return piece -> Split.of(piece).find(query);
+    public Finder finder(Selection selection) {
+        return new IndexFinder(selection, textFieldId);
+    }
+
+    @Override
+    public List<ColumnBatch> select(
+            List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
+        Search search = new Search(Objects.requireNonNull(selection.search()).query());
+        return pack(rowsWhere(rows, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
     }
 }

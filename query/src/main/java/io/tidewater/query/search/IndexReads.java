@@ -2,33 +2,38 @@ package io.tidewater.query.search;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.batch.BatchBuilder;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.filter.RowFilter;
+import io.tidewater.query.rollup.Rollup;
+import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.sql.extension.Searches;
-import io.tidewater.query.stage.Concatenation;
+import io.tidewater.query.sql.plan.Read;
 import io.tidewater.query.stage.Expiry;
 import io.tidewater.query.stage.PieceReader;
 import io.tidewater.query.stage.RawRows;
 import io.tidewater.query.stage.Selection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the rows at a cut that match a search: in an index's pieces, and by testing each row that those do not cover. */
 public final class IndexReads implements Searches {
+    private static final long MAX_ROWS_WITHOUT_TURN = 10_000;
+
+    private final Engine engine;
     private final PieceReader pieces;
     private final RawRows raw;
 
-    public IndexReads(PieceReader pieces, RawRows raw) {
+    public IndexReads(Engine engine, PieceReader pieces, RawRows raw) {
+        this.engine = engine;
         this.pieces = pieces;
         this.raw = raw;
     }
@@ -37,15 +42,38 @@ public final class IndexReads implements Searches {
     public BatchStream matches(Read read, Deadline deadline) {
         // A malformed search is refused here, before any node could take it for a failure of its own.
         SearchParser.parse(read.query());
-        List<ResultColumn> columns = Results.columnsOf(read.columns());
+        ScanRequest.Fragment summary = read.summary();
+        Rollup rollup = summary == null ? null : summary.rollup();
+        boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
+        Selection.Sought sought =
+                new Selection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
         Expiry expiry =
                 Expiry.of(read.table().timeColumn().orElse(null), read.cut().retentionFloorMicros());
-        Selection selection = new Selection(read.columns(), read.filters(), expiry, read.query());
-        PieceReader.Read indexed = pieces.read(read.index().id(), read.cut(), selection, columns, deadline);
-        return new Concatenation(indexed.rows()).add(() -> test(read, indexed.uncovered(), deadline));
+        Selection selection = new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
+        PieceReader.Rest tested = ranges -> ranges.isEmpty() ? null : test(read, ranges, deadline);
+        List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
+        long indexId = read.index().id();
+        PieceReader.Request hits = new PieceReader.Request(indexId, read.cut(), selection, hitColumns, tested);
+        if (summary == null) {
+            return pieces.read(hits, deadline);
+        }
+        if (sought.rollup() == null) {
+            return summarize(summary, hitColumns, () -> pieces.read(hits, deadline), deadline);
+        }
+        PieceReader.Rest summed = ranges ->
+                ranges.isEmpty() ? null : summarize(summary, hitColumns, () -> test(read, ranges, deadline), deadline);
+        List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
+        return pieces.read(new PieceReader.Request(indexId, read.cut(), selection, columns, summed), deadline);
     }
 
-    private @Nullable BatchStream test(Read read, PositionRanges ranges, Deadline deadline) {
+    private BatchStream summarize(
+            ScanRequest.Fragment summary, List<ResultColumn> columns, Supplier<BatchStream> hits, Deadline deadline) {
+        Statement statement = summary.statement();
+        Map<String, Input> inputs = Map.of(summary.inputName(), new Input.Reopened(columns, hits));
+        return engine.run(new Statement(statement.sql(), statement.parameters(), inputs), deadline);
+    }
+
+    private BatchStream test(Read read, PositionRanges ranges, Deadline deadline) {
         Column text = read.table().schema().find(read.index().fieldId()).orElseThrow();
         List<Column> inputs = Stream.concat(read.columns().stream(), Stream.of(text))
                 .map(IndexKind::plainlyNamed)
@@ -58,36 +86,8 @@ public final class IndexReads implements Searches {
                                 .collect(Collectors.joining(", ")),
                         RawRows.INPUT,
                         IndexKind.plainlyNamed(text).name());
-        Statement statement = new Statement(sql, List.of(read.query()), Map.of());
-        RawRows.Shortcut shortcut = (rows, result) -> {
-            keepMatching(read, inputs, rows, result);
-            return true;
-        };
-        RawRows.Work work = new RawRows.Work(statement, shortcut, inputs, Results.columnsOf(read.columns()));
-        return raw.compute(work, read.cut(), ranges, read.filters(), deadline);
-    }
-
-    /** The inputs start with the wanted columns. */
-    private static void keepMatching(
-            Read read, List<Column> inputs, List<ColumnBatch> rows, Consumer<ColumnBatch> result) {
-        Search search = new Search(read.query());
-        int textIndex = inputs.stream()
-                .map(Column::fieldId)
-                .toList()
-                .indexOf(read.index().fieldId());
-        BatchBuilder matching = new BatchBuilder(read.columns());
-        for (ColumnBatch batch : rows) {
-            ColumnVector texts = batch.column(textIndex);
-            for (int row = 0; row < batch.rowCount(); row++) {
-                if (!texts.isNull(row) && search.matches(texts.textAt(row))) {
-                    for (int index = 0; index < matching.columnCount(); index++) {
-                        matching.column(index).addRows(batch.column(index), row, row + 1);
-                    }
-                }
-            }
-            if (matching.rowCount() > 0) {
-                result.accept(matching.build());
-            }
-        }
+        RawRows.Work work =
+                new RawRows.Work(new Statement(sql, List.of(read.query()), Map.of()), inputs, read.filters());
+        return raw.computeInTurn(read.index().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline);
     }
 }

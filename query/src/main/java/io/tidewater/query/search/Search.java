@@ -24,6 +24,11 @@ final class Search {
         return clause.toQuery(field);
     }
 
+    /** The terms that add to a score. */
+    List<Clause.Leaf> sought() {
+        return sought;
+    }
+
     boolean matches(String text) {
         return clause.matches(Words.of(text));
     }
@@ -37,16 +42,21 @@ final class Search {
         if (!clause.matches(words)) {
             return 0;
         }
-        double damping = SATURATION * (1 - LENGTH_WEIGHT + LENGTH_WEIGHT * words.size() / TYPICAL_WORDS);
         double score = 0;
         for (Clause.Leaf leaf : sought) {
             int hits = 0;
             for (int index = 0; index < words.size(); index++) {
                 hits += leaf.startsAt(words, index) ? 1 : 0;
             }
-            score += leaf.wordCount() * hits * (SATURATION + 1) / (hits + damping);
+            score += scoreOf(leaf, hits, words.size());
         }
         return score;
+    }
+
+    /** One term's part of a score. It rises with the hits and falls with the text's length. */
+    static double scoreOf(Clause.Leaf leaf, int hits, int length) {
+        double damping = SATURATION * (1 - LENGTH_WEIGHT + LENGTH_WEIGHT * length / TYPICAL_WORDS);
+        return (double) leaf.wordCount() * hits * (SATURATION + 1) / (hits + damping);
     }
 
     String snippet(String text) {

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steps through the words of a text, with case and accents folded away. A word is a run of letters and digits. In scripts
@@ -31,6 +32,11 @@ final class Words {
     /** Accents, Hebrew and Arabic vowel points, and variation selectors. Other marks spell the word, as in Devanagari. */
     private static final Pattern ACCENTS = Pattern.compile(
             "[\\p{M}&&[\\u0300-\\u036F\\u0483-\\u06ED\\u1AB0-\\u1AFF\\u1DC0-\\u1DFF\\u20D0-\\u20FF\\uFE00-\\uFE2F]]");
+
+    private record Folding(String word, String folded) {}
+
+    /** By hash, a word that was folded lately, which takes a microsecond or two. A race between threads only repeats that. */
+    private static final @Nullable Folding[] RECENT = new Folding[1 << 14];
 
     private final char[] folded = new char[MAX_LENGTH];
     private String text = "";
@@ -100,6 +106,16 @@ final class Words {
     }
 
     private static String fold(String word) {
+        int slot = (word.hashCode() * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(RECENT.length - 1);
+        Folding known = RECENT[slot];
+        if (known == null || !known.word.equals(word)) {
+            known = new Folding(word, foldAfresh(word));
+            RECENT[slot] = word.length() <= MAX_LENGTH ? known : null;
+        }
+        return known.folded;
+    }
+
+    private static String foldAfresh(String word) {
         String bare = ACCENTS.matcher(Normalizer.normalize(word, Normalizer.Form.NFKD))
                 .replaceAll("");
         // Lucene's table covers the letters that have no accent to take off, such as ø, ł and ß.
@@ -125,15 +141,6 @@ final class Words {
 
     String word() {
         return new String(folded, 0, length);
-    }
-
-    /** The folded word is its first {@link #length} characters, until the next move. */
-    char[] buffer() {
-        return folded;
-    }
-
-    int length() {
-        return length;
     }
 
     /** Where the word starts in the text. */

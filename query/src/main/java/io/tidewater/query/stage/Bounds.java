@@ -5,10 +5,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.lake.ColumnFilter;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.List;
+import java.util.stream.IntStream;
 
 /** The least and greatest value of each whole-number, date and time column of some rows. */
 public final class Bounds {
@@ -111,27 +110,10 @@ public final class Bounds {
         return at < 0 || entries[at + HAS_NULLS] != 0;
     }
 
-    /** False only if every row fails one of the filters. */
-    boolean mayMatch(List<ColumnFilter> filters) {
-        for (ColumnFilter filter : filters) {
-            long low = low(filter.fieldId());
-            long high = high(filter.fieldId());
-            if ((filter.lower() instanceof Long lower && lower > high)
-                    || (filter.upper() instanceof Long upper && upper < low)
-                    || !(filter.anyOf().isEmpty() || anyMayLieWithin(filter.anyOf(), low, high))) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private static boolean anyMayLieWithin(List<Object> values, long low, long high) {
-        for (Object value : values) {
-            if (!(value instanceof Long number) || (number >= low && number <= high)) {
-                return true;
-            }
-        }
-        return false;
+    int[] fieldIds() {
+        return IntStream.range(0, entries.length / STRIDE)
+                .map(column -> (int) entries[STRIDE * column])
+                .toArray();
     }
 
     private int find(int fieldId) {

@@ -1,10 +1,14 @@
 package io.tidewater.query.stage;
 
-/** The numbers of some rows of a piece, found in rising order. */
+/** Some rows of a piece, found block by block in rising order. */
 public interface Candidates {
-    int END = Integer.MAX_VALUE;
-    Candidates ALL = row -> row;
+    Candidates ALL = (_, rowCount, rows) -> {
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = row;
+        }
+        return rowCount;
+    };
 
-    /** The first candidate at or after this row, or {@link #END}. The argument never falls from call to call. */
-    int firstFrom(int row);
+    /** Puts those of a block into {@code rows}, numbered from the block's start, and returns how many they are. */
+    int collect(int firstRow, int rowCount, int[] rows);
 }

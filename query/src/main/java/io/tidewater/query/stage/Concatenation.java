@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The rows of several streams with the same columns, one after another. It owns them all. */
 public final class Concatenation implements BatchStream {
     private final List<BatchStream> streams = new CopyOnWriteArrayList<>();
+    private final List<ResultColumn> columns;
     private int current;
 
-    public Concatenation(BatchStream first) {
-        streams.add(first);
+    public Concatenation(List<ResultColumn> columns) {
+        this.columns = columns;
     }
 
     /** Opens one more stream now, so that it works while the others are read. If that fails, all are closed. */
@@ -36,7 +37,7 @@ public final class Concatenation implements BatchStream {
 
     @Override
     public List<ResultColumn> columns() {
-        return streams.getFirst().columns();
+        return columns;
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.tidewater.query.stage;
 
 import io.tidewater.core.Cut;
-import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.filter.RowFilter;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +22,5 @@ public record Expiry(int fieldId, long lowestKept) {
 
     boolean removesAll(Bounds bounds) {
         return bounds.high(fieldId) < lowestKept && !bounds.mayHaveNulls(fieldId);
-    }
-
-    boolean mayRemoveSome(Bounds bounds) {
-        return bounds.low(fieldId) < lowestKept;
-    }
-
-    boolean keeps(ColumnVector time, int row) {
-        return time.isNull(row) || Bounds.valueAt(time, row) >= lowestKept;
     }
 }

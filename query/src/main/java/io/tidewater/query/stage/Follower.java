@@ -3,9 +3,7 @@ package io.tidewater.query.stage;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.Input;
-import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.table.TableDefinition;
@@ -14,20 +12,26 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Makes one piece in each step from the new rows of all partitions that this node leads. It reads only the hot tier and
+ * Makes one piece for each of the {@link Marks}, from the new rows of all partitions that this node leads. It reads only the hot tier and
  * never waits for the store: a partition that needs files, or whose rows fail, goes to the {@link CatchUp}.
  */
 final class Follower implements Duty.Task {
+    /** What a mark still has after so many steps is a backlog, and goes with the next so as not to delay other partitions. */
+    private static final int MAX_STEPS_FOR_MARK = 4;
+
     private final long tableId;
+    private final Marks marks;
     private final PieceKind kind;
     private final HotTier hotTier;
     private final StageState state;
     private final PieceMaker maker;
     private final CatchUp catchUp;
     private final Consumer<Piece> append;
+    private int stepsForMark;
 
     Follower(
             long tableId,
+            Marks marks,
             PieceKind kind,
             HotTier hotTier,
             StageState state,
@@ -35,6 +39,7 @@ final class Follower implements Duty.Task {
             CatchUp catchUp,
             Consumer<Piece> append) {
         this.tableId = tableId;
+        this.marks = marks;
         this.kind = kind;
         this.hotTier = hotTier;
         this.state = state;
@@ -45,13 +50,23 @@ final class Follower implements Duty.Task {
 
     @Override
     public long run() throws IOException {
-        if (!state.isLoaded()) {
+        long[] mark = marks.oldest();
+        if (mark == null) {
             return Duty.SLEEP;
         }
-        PositionRanges wanted = state.backlog(hotTier.ledPositions(tableId), partition -> !catchUp.has(partition));
-        if (wanted.isEmpty()) {
-            return Duty.SLEEP;
+        PositionRanges wanted = state.backlog(mark, partition -> !catchUp.has(partition));
+        boolean hasMore = !wanted.isEmpty() && step(wanted);
+        if (hasMore && (++stepsForMark < MAX_STEPS_FOR_MARK || marks.size() == 1)) {
+            marks.noteProgress();
+        } else {
+            stepsForMark = 0;
+            marks.passOldest();
         }
+        return marks.size() > 0 ? 0 : Duty.SLEEP;
+    }
+
+    /** Returns whether hot rows were left for another step. */
+    private boolean step(PositionRanges wanted) throws IOException {
         try (HotRows rows = hotTier.pin(tableId, wanted)) {
             LiveStep step = LiveStep.plan(
                     wanted, rows.covered(), rows.batches(), kind.limits().liveStepBytes());
@@ -59,13 +74,13 @@ final class Follower implements Duty.Task {
             if (!step.ranges().isEmpty()) {
                 build(step);
             }
-            return step.hasMore() ? 0 : Duty.SLEEP;
+            return step.hasMore();
         }
     }
 
     private void build(LiveStep step) throws IOException {
         TableDefinition table = maker.table();
-        PieceMaker.requireKnownColumns(highestFieldId(step), table);
+        PieceMaker.requireKnownColumns(step.batches(), table);
         Input rows = step.batches().isEmpty()
                 ? null
                 : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of(), null);
@@ -77,16 +92,5 @@ final class Follower implements Duty.Task {
             }
             catchUp.take(step.ranges());
         }
-    }
-
-    private static int highestFieldId(LiveStep step) {
-        int highest = 0;
-        for (HotBatch hot : step.batches()) {
-            ColumnBatch batch = hot.batch();
-            for (int index = 0, count = batch.columnCount(); index < count; index++) {
-                highest = Math.max(highest, batch.fieldId(index));
-            }
-        }
-        return highest;
     }
 }

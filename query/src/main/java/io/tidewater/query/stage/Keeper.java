@@ -62,7 +62,8 @@ final class Keeper {
         this.policy = new MergePolicy(
                 TimeUnit.MILLISECONDS.toNanos(settleMillis),
                 TimeUnit.MILLISECONDS.toNanos(saveMillis),
-                kind.limits().fullBytes());
+                kind.limits().fullBytes(),
+                kind.limits().longChain());
     }
 
     synchronized long shortenChain() throws IOException {
@@ -71,7 +72,7 @@ final class Keeper {
             List<Chain.Link> links = new ArrayList<>(state.links());
             links.removeAll(saving);
             List<Chain.Link> run = policy.toMergeUnsaved(links, durable(), System.nanoTime());
-            Piece merged = run.isEmpty() ? null : merge(run);
+            Piece merged = run.isEmpty() ? null : merge(run, false);
             if (merged == null) {
                 return Duty.SLEEP;
             }
@@ -88,7 +89,7 @@ final class Keeper {
                 // Rows that are not durable yet need no polling: a new catalog version wakes this.
                 return policy.hasDurableStart(state.links(), durable()) ? settleMillis : Duty.SLEEP;
             }
-            try (Piece piece = merge(run)) {
+            try (Piece piece = merge(run, true)) {
                 if (piece != null) {
                     commit.accept(new Edit.Append(piece.ranges(), upload(piece), piece.floorMicros()));
                 }
@@ -113,13 +114,15 @@ final class Keeper {
     }
 
     /** Null if some of the links have left the chain. */
-    private @Nullable Piece merge(List<Chain.Link> run) throws IOException {
+    private @Nullable Piece merge(List<Chain.Link> run, boolean isForStore) throws IOException {
         List<Piece> pieces = state.retain(run);
         if (pieces == null) {
             return null;
         }
         try {
-            return pieces.size() == 1 ? pieces.getFirst().retain() : maker.merge(pieces, Cut.NO_FLOOR);
+            return pieces.size() == 1 && pieces.getFirst().isStorable()
+                    ? pieces.getFirst().retain()
+                    : maker.merge(pieces, Cut.NO_FLOOR, isForStore);
         } finally {
             pieces.forEach(Piece::close);
         }
@@ -178,7 +181,7 @@ final class Keeper {
     private Piece mergeInTurn(List<Piece> pieces, long floorMicros) throws IOException {
         largeMerges.acquireUninterruptibly();
         try {
-            return maker.merge(pieces, floorMicros);
+            return maker.merge(pieces, floorMicros, true);
         } finally {
             largeMerges.release();
         }
@@ -196,6 +199,6 @@ final class Keeper {
         commit.accept(new Edit.Replace(inputs.stream().map(Manifest.Entry::key).toList(), merged, floorMicros));
         inputs.stream()
                 .filter(input -> !state.manifest().keys().contains(input.key()))
-                .forEach(saved::forget);
+                .forEach(saved::retire);
     }
 }

@@ -75,6 +75,11 @@ final class Manifests implements AutoCloseable {
         return askCommitter(KNOWN, id, Deadline.afterMillis(LOAD_MILLIS));
     }
 
+    Manifest knownBy(String node, Deadline deadline) {
+        Deadline soon = deadline.atMostMillis(LOAD_MILLIS);
+        return soon.await(peers.call(node, KNOWN, id, soon.remainingMillis()));
+    }
+
     /** Returns a manifest that has the edit, or to which it did not apply. After a failure it may still be made. */
     Manifest commit(Edit edit) {
         return askCommitter(COMMIT, new Commit(id, edit), Deadline.afterMillis(COMMIT_MILLIS));

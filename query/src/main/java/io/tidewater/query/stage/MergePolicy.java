@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param settleNanos a piece is left alone this long, so that cuts chosen just before it was made can use its neighbours
  * @param saveNanos a chain is saved once its oldest piece is this old
- * @param fullBytes a piece this large is not merged again
+ * @param fullBytes merges aim at this size, and a piece of half of it is not merged again
+ * @param longChain beyond this many unsaved pieces, even large ones are merged
  */
-record MergePolicy(long settleNanos, long saveNanos, long fullBytes) {
+record MergePolicy(long settleNanos, long saveNanos, long fullBytes, int longChain) {
     private static final int CHAIN_FAN_IN = 10;
     private static final int SHORT_CHAIN = 24;
-    private static final int LONG_CHAIN = 400;
 
     /** Large pieces are pruned by block, so a read gains little from merging them before they are saved. */
     private static final long CHEAP_MERGE_BYTES = 4 << 20;
@@ -40,7 +40,7 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes) {
     }
 
     MergePolicy withoutWaiting() {
-        return new MergePolicy(0, 0, fullBytes);
+        return new MergePolicy(0, 0, fullBytes, longChain);
     }
 
     boolean hasDurableStart(List<Chain.Link> chain, long @Nullable [] durable) {
@@ -52,7 +52,7 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes) {
         if (chain.size() <= SHORT_CHAIN) {
             return List.of();
         }
-        long maxBytes = chain.size() > LONG_CHAIN ? 2 * fullBytes : CHEAP_MERGE_BYTES;
+        long maxBytes = chain.size() > longChain ? 2 * fullBytes : CHEAP_MERGE_BYTES;
         int durableCount = durablePrefix(chain, durable);
         List<Chain.Link> best = List.of();
         long fewestSteps = Long.MAX_VALUE;
@@ -75,7 +75,7 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes) {
     List<Manifest.Entry> toMergeSaved(List<Manifest.Entry> pieces) {
         Map<Integer, List<Manifest.Entry>> tiers = new TreeMap<>();
         for (Manifest.Entry piece : pieces) {
-            if (piece.sizeBytes() < fullBytes) {
+            if (piece.sizeBytes() < fullBytes / 2) {
                 tiers.computeIfAbsent(tier(piece.sizeBytes()), _ -> new ArrayList<>())
                         .add(piece);
             }

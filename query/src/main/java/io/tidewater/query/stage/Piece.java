@@ -68,6 +68,7 @@ public final class Piece implements AutoCloseable {
     private final @Nullable Path file;
     private final Runnable free;
     private final Footer footer;
+    private final BlockBounds blockBounds;
     private final AtomicInteger references = new AtomicInteger(1);
     private final Runnable onDamage;
 
@@ -75,6 +76,7 @@ public final class Piece implements AutoCloseable {
     private final Map<Long, boolean[]> verified = new ConcurrentHashMap<>();
 
     private volatile boolean damaged;
+    private volatile boolean isStorable = true;
     private @Nullable Closeable attachment;
 
     private Piece(MemorySegment bytes, @Nullable Path file, @Nullable Footer known, Runnable free, Runnable onDamage) {
@@ -83,6 +85,7 @@ public final class Piece implements AutoCloseable {
         this.free = free;
         this.onDamage = onDamage;
         this.footer = known == null ? readFooter() : known;
+        this.blockBounds = new BlockBounds(footer.blocks());
     }
 
     static Piece onHeap(byte[] bytes, Footer footer) {
@@ -172,6 +175,10 @@ public final class Piece implements AutoCloseable {
         return footer.bounds();
     }
 
+    BlockBounds blockBounds() {
+        return blockBounds;
+    }
+
     public long sizeBytes() {
         return bytes.byteSize();
     }
@@ -230,6 +237,16 @@ public final class Piece implements AutoCloseable {
             attachment = open.apply(this);
         }
         return type.cast(attachment);
+    }
+
+    synchronized void attachUnwritten(Closeable onHeap) {
+        attachment = onHeap;
+        isStorable = false;
+    }
+
+    /** Whether its bytes are all that there is to it. If not, it is saved only by way of a merge. */
+    public boolean isStorable() {
+        return isStorable;
     }
 
     /** Gives the piece's bytes a second name, on the same disk, which outlives it. */

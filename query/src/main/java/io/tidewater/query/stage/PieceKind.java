@@ -1,12 +1,13 @@
 package io.tidewater.query.stage;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Input;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that differs between one view or index and another. Many threads call it at once, and calls may block. */
@@ -16,9 +17,11 @@ public interface PieceKind {
      *
      * @param liveStepBytes of hot rows in one piece
      * @param backfillStepRows in one piece that is made from history
-     * @param fullBytes a saved piece this large is not merged again
+     * @param fullBytes the size that merges of saved pieces aim at
+     * @param tailRows of hot rows that a node goes through for one read
+     * @param longChain beyond this many unsaved pieces, even large ones are merged
      */
-    record Limits(long liveStepBytes, long backfillStepRows, long fullBytes) {}
+    record Limits(long liveStepBytes, long backfillStepRows, long fullBytes, long tailRows, int longChain) {}
 
     /**
      * One of a table's views or indexes.
@@ -45,6 +48,8 @@ public interface PieceKind {
     /** Writes what {@link #build} would make of all the pieces' rows. It may leave out those that have expired. */
     void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException;
 
-    /** Prepares to find the rows of any piece that a selection's search wants. */
-    Function<Piece, Candidates> finder(Selection selection);
+    Finder finder(Selection selection);
+
+    /** What a finder would find in a piece of these rows, as blocks that outlive them. It may give more of a view's groups. */
+    List<ColumnBatch> select(List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline);
 }

@@ -5,7 +5,9 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.Input;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -42,7 +44,7 @@ final class PieceMaker {
     /** @param rows all those in the ranges, apart from any below the floor; null if there are none */
     Piece build(@Nullable Input rows, PositionRanges ranges, long floorMicros, TableDefinition table)
             throws IOException {
-        try (PieceWriter out = writer(table)) {
+        try (PieceWriter out = writer(table, false)) {
             if (rows != null) {
                 kind.build(rows, table, out, workDeadline());
             }
@@ -53,7 +55,7 @@ final class PieceMaker {
     }
 
     /** @param floorMicros rows below it may be left out; {@link Cut#NO_FLOOR} keeps all */
-    Piece merge(List<Piece> pieces, long floorMicros) throws IOException {
+    Piece merge(List<Piece> pieces, long floorMicros, boolean isForStore) throws IOException {
         TableDefinition table = table();
         PositionRanges ranges = PositionRanges.EMPTY;
         long highestFloor = floorMicros;
@@ -64,7 +66,7 @@ final class PieceMaker {
         }
         List<Piece> withRows =
                 pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
-        try (PieceWriter out = writer(table)) {
+        try (PieceWriter out = writer(table, isForStore)) {
             if (!withRows.isEmpty()) {
                 kind.merge(withRows, Expiry.of(kind.timeColumn(table), floorMicros), out, workDeadline());
             }
@@ -75,13 +77,22 @@ final class PieceMaker {
     }
 
     /** A piece made under too old a schema would lose the values of a new column for good. */
-    static void requireKnownColumns(int fieldId, TableDefinition table) {
+    static void requireKnownColumns(List<HotBatch> rows, TableDefinition table) {
+        for (HotBatch hot : rows) {
+            ColumnBatch batch = hot.batch();
+            for (int index = 0, count = batch.columnCount(); index < count; index++) {
+                requireKnownColumns(batch.fieldId(index), table);
+            }
+        }
+    }
+
+    private static void requireKnownColumns(int fieldId, TableDefinition table) {
         if (fieldId > table.schema().lastFieldId()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a new column");
         }
     }
 
-    private PieceWriter writer(TableDefinition table) {
-        return new PieceWriter(kind.pieceColumns(table), parts.cache()::scratchFile);
+    private PieceWriter writer(TableDefinition table, boolean isForStore) {
+        return new PieceWriter(kind.pieceColumns(table), parts.cache()::scratchFile, isForStore);
     }
 }

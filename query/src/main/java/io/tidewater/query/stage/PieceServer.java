@@ -4,7 +4,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.node.Peers;
-import io.tidewater.spi.table.TableDefinition;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,12 +38,12 @@ final class PieceServer {
 
     void serve() {
         Peers peers = parts.node().peers();
-        peers.serve(ReadProtocol.OPEN, (request, _) -> {
+        peers.fanout().serve(ReadProtocol.OPEN, (plan, share, _) -> {
             if (!admitted.tryAcquire()) {
                 return CompletableFuture.failedFuture(
                         new TidewaterException(ErrorCode.OVERLOADED, "Too many reads of views and indexes at once"));
             }
-            return CompletableFuture.supplyAsync(() -> open(request), workers.pool());
+            return CompletableFuture.supplyAsync(() -> open(plan, share), workers.pool());
         });
         peers.serve(
                 ReadProtocol.NEXT,
@@ -55,18 +54,16 @@ final class PieceServer {
                         .thenApply(_ -> Empty.VALUE));
     }
 
-    private ReadProtocol.Opened open(ReadProtocol.Open request) {
+    private ReadProtocol.Opened open(ReadProtocol.Plan plan, ReadProtocol.Share share) {
         PieceCursor cursor = null;
         boolean kept = false;
         try {
-            Stage stage = stages.apply(request.stage());
-            TableDefinition table =
-                    parts.cluster().state().table(request.stage().tableId()).definition();
-            cursor = new PieceCursor(stage, stage.kind().pieceColumns(table), saved, request);
+            Stage stage = stages.apply(plan.stage());
+            cursor = new PieceCursor(stage, parts, saved, plan, share);
             long id = lastCursor.incrementAndGet();
             ReadProtocol.Opened opened = cursor.begin(id);
-            if (opened.first().cursor() != ReadProtocol.NO_MORE) {
-                long delayNanos = TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
+            if (opened.first() != null && opened.first().cursor() != ReadProtocol.NO_MORE) {
+                long delayNanos = TimeUnit.MILLISECONDS.toNanos(plan.timeoutMillis());
                 keep(id, cursor, delayNanos);
                 kept = true;
             }

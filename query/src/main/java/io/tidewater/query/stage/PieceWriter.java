@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Records;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -44,13 +45,30 @@ public final class PieceWriter implements AutoCloseable {
     private final List<Piece.Block> blocks = new ArrayList<>();
     private final Map<String, Piece.Section> sections = new LinkedHashMap<>();
     private final Output output = new Output();
+    private final boolean isForStore;
+    private @Nullable Closeable attachment;
     private int writtenRows;
 
     /** @param scratch gives a new path on a local disk for each call */
-    public PieceWriter(List<Column> columns, Supplier<Path> scratch) {
+    public PieceWriter(List<Column> columns, Supplier<Path> scratch, boolean isForStore) {
+        this.isForStore = isForStore;
         this.columns = columns;
         this.scratch = scratch;
         this.block = new BatchBuilder(columns);
+    }
+
+    /** Whether the piece must be {@link Piece#isStorable storable}. */
+    public boolean isForStore() {
+        return isForStore;
+    }
+
+    public long sizeBytes() {
+        return output.position + block.sizeBytes();
+    }
+
+    /** Gives the piece an {@link Piece#attachment attachment} that its bytes do not hold. */
+    public void attach(Closeable onHeap) {
+        attachment = onHeap;
     }
 
     public Path scratchPath() {
@@ -77,8 +95,8 @@ public final class PieceWriter implements AutoCloseable {
 
     /** Adds every row of another piece, which may have been made under an older schema. */
     public void addAll(Piece source) {
-        Selection everything = new Selection(columns, List.of(), Expiry.NONE, null);
-        PieceScan scan = new PieceScan(source, everything, Candidates.ALL, null);
+        Picker everything = new Picker(new Selection(columns, List.of(), List.of(), Expiry.NONE, null));
+        PieceScan scan = new PieceScan(source, 0, null, everything, Finder.ALL);
         BatchBuilder rows = new BatchBuilder(columns);
         while (scan.addNextBlockTo(rows)) {
             addInOrder(rows.build());
@@ -108,6 +126,14 @@ public final class PieceWriter implements AutoCloseable {
                 .putInt(Piece.FORMAT_VERSION)
                 .putInt(Piece.MAGIC)
                 .array());
+        Piece piece = open(footer);
+        if (attachment != null) {
+            piece.attachUnwritten(attachment);
+        }
+        return piece;
+    }
+
+    private Piece open(Piece.Footer footer) throws IOException {
         Path file = output.file;
         if (file == null) {
             return Piece.onHeap(output.heap.toByteArray(), footer);

@@ -2,42 +2,61 @@ package io.tidewater.query.stage;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.fanout.GroupMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** How a query's coordinator reads pieces on the nodes that hold them. */
 final class ReadProtocol {
     /**
+     * What all nodes are told of a read.
+     *
      * @param manifestVersion of the manifest that the coordinator planned with, or {@link #FINAL_PLAN}
-     * @param saved the saved pieces to read
      * @param cut the cut's positions if a saved piece may pass them
-     * @param tail the ranges after that manifest's boundary to read from unsaved pieces
      */
-    record Open(
+    record Plan(
             StageId stage,
             long manifestVersion,
-            List<Manifest.Entry> saved,
             long @Nullable [] cut,
-            PositionRanges tail,
             long floorMicros,
             Selection selection,
             int timeoutMillis) {}
 
     /**
-     * @param savedLeftOut what lies within the cut of the saved pieces that could not be used
-     * @param tailCovered the part of the tail that the rows stand for
-     * @param newer the node's manifest, if that has made this node's share of the plan stale. Nothing was read then
+     * One node's part.
+     *
+     * @param tail ranges after the manifest's boundary, to read from unsaved pieces and the hot tier
+     * @param saved the saved pieces to read after that, in order
+     * @param firstBlock where to start in the first of them
      */
-    record Opened(
-            PositionRanges savedLeftOut,
-            PositionRanges tailCovered,
-            @Nullable Manifest newer,
-            Page first) {}
+    record Share(PositionRanges tail, List<Manifest.Entry> saved, int firstBlock) {
+        Share after(Progress progress) {
+            return new Share(progress.left, saved.subList(progress.savedDone, saved.size()), progress.nextBlock);
+        }
+    }
 
-    /** @param cursor names what is left, or is {@link #NO_MORE} */
-    record Page(@Nullable ColumnBatch rows, long cursor) {}
+    /**
+     * @param manifestVersion of the node's own manifest
+     * @param first null if that manifest has made the share stale
+     */
+    record Opened(long manifestVersion, @Nullable Page first) {}
+
+    /**
+     * How much of a share the pages so far stand for, so that others can do the rest.
+     *
+     * @param left the ranges that neither those pages nor the remaining saved pieces cover
+     * @param nextBlock of the first saved piece that is not done
+     */
+    record Progress(PositionRanges left, int savedDone, int nextBlock) {}
+
+    /**
+     * @param progress null if the page ends inside an unsaved piece, where no other node could go on
+     * @param cursor names what is left, or is {@link #NO_MORE}
+     */
+    record Page(List<ColumnBatch> rows, @Nullable Progress progress, long cursor) {}
 
     record Cursor(long id) {}
 
@@ -46,7 +65,8 @@ final class ReadProtocol {
     /** Newer than any manifest: the node reads what it can, however old the plan. */
     static final long FINAL_PLAN = Long.MAX_VALUE;
 
-    static final Method<Open, Opened> OPEN = Method.of(610, "read pieces", Method.Lane.BULK, Open.class, Opened.class);
+    static final GroupMethod<Plan, Share, Opened> OPEN =
+            new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), Codec.of(Share.class), Codec.of(Opened.class));
     static final Method<Cursor, Page> NEXT = Method.of(611, "read on", Method.Lane.BULK, Cursor.class, Page.class);
     static final Method<Cursor, Empty> CLOSE = Method.of(612, "end read", Method.Lane.BULK, Cursor.class, Empty.class);
 

@@ -30,7 +30,10 @@ final class SavedPieces implements AutoCloseable {
     private final ObjectStore store;
     private final FileCache cache;
     private final long maxOpenBytes;
+    private final Workers workers;
+    private final long retireNanos;
     private final Duty closingIdle;
+    private final Set<String> retiring = ConcurrentHashMap.newKeySet();
 
     /** By key, least recently used first. */
     private final Map<String, Open> open = new LinkedHashMap<>();
@@ -43,6 +46,8 @@ final class SavedPieces implements AutoCloseable {
         this.store = parts.store().at(ObjectStore.Priority.BACKGROUND);
         this.cache = parts.cache();
         this.maxOpenBytes = Math.min(parts.node().settings().get(StageSettings.OPEN_BYTES), cache.capacityBytes() / 2);
+        this.workers = workers;
+        this.retireNanos = TimeUnit.MILLISECONDS.toNanos(parts.node().settings().get(StageSettings.DELETE_AFTER) / 8);
         this.closingIdle =
                 new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
         cache.whenFull(() -> trim(0));
@@ -85,6 +90,19 @@ final class SavedPieces implements AutoCloseable {
         }
         piece.close();
         return raced;
+    }
+
+    /** Keeps a piece that has been replaced at hand a little longer, for coordinators that have not yet heard. */
+    void retire(Manifest.Entry entry) {
+        retiring.add(entry.key());
+        workers.runAfter(retireNanos, () -> {
+            retiring.remove(entry.key());
+            forget(entry);
+        });
+    }
+
+    boolean isRetiring(Manifest.Entry entry) {
+        return retiring.contains(entry.key());
     }
 
     /** Gives back the local disk of a piece that has been replaced or is damaged, once its readers are done. */

@@ -1,6 +1,8 @@
 package io.tidewater.query.stage;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.rollup.Rollup;
+import io.tidewater.query.sql.extension.Searches;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,21 +10,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which rows and columns of pieces are wanted.
  *
- * @param filters rows that fail one may be left out, or may not
- * @param search for an index, the search that the rows match
+ * @param filters on the columns of pieces. Rows that fail one may be left out, or may not
+ * @param rowFilters what those imply for the table's own rows
+ * @param search for an index, what is sought
  */
 public record Selection(
         List<Column> columns,
         List<ColumnFilter> filters,
+        List<ColumnFilter> rowFilters,
         Expiry expiry,
-        @Nullable String search) {
-    boolean reads(int fieldId) {
-        return fieldId == expiry.fieldId()
-                || columns.stream().anyMatch(column -> column.fieldId() == fieldId)
-                || filters.stream().anyMatch(filter -> filter.fieldId() == fieldId);
-    }
-
-    boolean mayMatch(Bounds bounds) {
-        return bounds.mayMatch(filters) && !expiry.removesAll(bounds);
-    }
+        @Nullable Sought search) {
+    /**
+     * The rows that match a search. With a rollup or a ranking, the filters are the query's whole condition, and the
+     * columns include theirs.
+     *
+     * @param rollup if given, its partial rows are sent in place of the hits
+     * @param ranking if given, hits that cannot be among the first may be left out
+     */
+    public record Sought(String query, @Nullable Rollup rollup, Searches.@Nullable Ranking ranking) {}
 }

@@ -1,8 +1,11 @@
 package io.tidewater.query.stage;
 
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +20,13 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     /** Enough for a seal, a commit and a save. */
     private static final long HANDOVER_MILLIS = 5_000;
 
+    /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
+    private static final long STUCK_MILLIS = 2_000;
+
+    private static final long REFRESH_MILLIS = 1_000;
+
     private final StageId id;
+    private final Marks marks = new Marks(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
     private final PieceKind kind;
     private final Neighbours parts;
     private final Runnable onAdvance;
@@ -25,9 +34,12 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     private final Manifests manifests;
     private final CatchUp catchUp;
     private final LongAdder catchUps;
+    private final LongAdder waits;
     private final long deleteAfterMillis;
 
     private final Duty loading;
+    private final Duty refreshing;
+    private final Duty marking;
     private final Duty following;
     private final Duty catchingUp;
     private final Duty shortening;
@@ -36,6 +48,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     private final Duty collecting;
 
     private volatile boolean isCommitter;
+    private volatile String betterInformedNode = "";
 
     /** @param reachedBefore by partition, progress that was reported before and must not be taken back */
     Stage(
@@ -57,11 +70,14 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
                 .metrics()
                 .counter(
                         "piece_catch_ups_total", "Times that a view or search index could not go on from the hot tier");
+        this.waits = parts.node()
+                .metrics()
+                .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
         this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts);
         History history = new History(kind, maker, parts);
         this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
-        Follower follower = new Follower(tableId, kind, parts.hotTier(), state, maker, catchUp, this::append);
+        Follower follower = new Follower(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);
         Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
         Collector collector = new Collector(id, new Listing(parts.store()), state, this::commit, deleteAfterMillis);
 
@@ -69,7 +85,9 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
         this.loading = new Duty("Loading " + name, workers, 0, this::load);
-        this.following = new Duty("Updating " + name, workers, stepMillis, follower);
+        this.refreshing = new Duty("Refreshing " + name, workers, Math.min(REFRESH_MILLIS, saveMillis), this::refresh);
+        this.marking = new Duty("Marking a step of " + name, workers, stepMillis, this::mark);
+        this.following = new Duty("Updating " + name, workers, 0, follower);
         this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
         this.shortening = new Duty("Merging new pieces of " + name, workers, upkeepMillis, keeper::shortenChain);
         this.saving = new Duty("Saving " + name, workers, upkeepMillis, () -> save(keeper));
@@ -89,6 +107,36 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         return state;
     }
 
+    TableDefinition table() {
+        return parts.cluster().state().table(id.tableId()).definition();
+    }
+
+    private long mark() {
+        if (state.isLoaded()) {
+            marks.add(parts.hotTier().ledPositions(id.tableId()));
+            if (following.failure().isEmpty()) {
+                following.wake();
+            }
+        }
+        return Duty.SLEEP;
+    }
+
+    /**
+     * If the stage is some steps behind these ranges, waits until it has taken them. Otherwise every read would do the
+     * same work for itself, with the CPU that the stage needs.
+     */
+    void awaitSteps(PositionRanges tail, Deadline deadline) {
+        if (marks.size() > 1 && following.failure().isEmpty() && !tail.liesWithin(state.ends())) {
+            waits.increment();
+            try {
+                marks.awaitAllButNewest(deadline);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw TidewaterException.from(e);
+            }
+        }
+    }
+
     /** Called with each new placement of the table, the first of which starts the stage. */
     void follow(TablePlacement placement, long incarnation) {
         String self = parts.node().nodeId();
@@ -103,7 +151,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
         if (isCommitter && !wasCommitter) {
             collecting.wakeAfter(deleteAfterMillis);
         }
-        following.wake();
+        marking.wake();
     }
 
     /** More rows are durable, or the retention floor has risen. */
@@ -132,10 +180,31 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
 
     void learn(Manifest manifest) {
         if (state.learn(manifest)) {
-            following.wake();
+            marking.wake();
             merging.wake();
             onAdvance.run();
         }
+    }
+
+    /** Fetches a node's manifest, which has this version or a later one, unless another read has done so. */
+    void learnFrom(String node, long version, Deadline deadline) {
+        try {
+            if (state.manifest().version() < version) {
+                learn(manifests.knownBy(node, deadline));
+            }
+        } catch (TidewaterException e) {
+            reloadSoon();
+        }
+    }
+
+    void learnSoonFrom(String node) {
+        betterInformedNode = node;
+        refreshing.wake();
+    }
+
+    private long refresh() {
+        learnFrom(betterInformedNode, Long.MAX_VALUE, PieceMaker.workDeadline());
+        return Duty.SLEEP;
     }
 
     CompletableFuture<Manifest> accept(Edit edit) {
@@ -156,7 +225,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
     private long save(Keeper keeper) throws IOException {
         boolean wasHandingOver = state.isHandingOver();
         if (state.dropStale(System.nanoTime())) {
-            following.wake();
+            marking.wake();
         }
         if (wasHandingOver) {
             // No event marks the end of a handover, and the chain is not shortened until then.
@@ -201,12 +270,12 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
 
     @Override
     public void wakeFollower() {
-        following.wake();
+        marking.wake();
     }
 
     @Override
     public void close() {
-        List.of(loading, following, catchingUp, shortening, saving, merging, collecting)
+        List.of(loading, refreshing, marking, following, catchingUp, shortening, saving, merging, collecting)
                 .forEach(Duty::close);
         manifests.close();
         state.close();

@@ -158,12 +158,15 @@ final class StageState {
     }
 
     /** The unsaved pieces, for the caller to close, with the manifest that they follow on from. */
-    record Snapshot(Manifest manifest, List<Piece> unsaved) {}
+    record Snapshot(Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges) {}
 
-    synchronized Snapshot snapshot() {
+    synchronized Snapshot snapshot(boolean withUnsaved) {
+        if (!withUnsaved) {
+            return new Snapshot(manifest, List.of(), PositionRanges.EMPTY);
+        }
         List<Piece> pieces = new ArrayList<>();
         chain.links().forEach(link -> pieces.add(link.piece().retain()));
-        return new Snapshot(manifest, pieces);
+        return new Snapshot(manifest, pieces, PositionRanges.between(manifest.boundary(), chain.ends()));
     }
 
     /** What remains to be done in the chosen partitions, up to these positions. */

@@ -1,19 +1,22 @@
 package io.tidewater.query.view;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
+import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.sql.tree.Parser;
 import io.tidewater.query.sql.tree.Select;
-import io.tidewater.query.stage.Candidates;
 import io.tidewater.query.stage.Expiry;
+import io.tidewater.query.stage.Finder;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceKind;
 import io.tidewater.query.stage.PieceWriter;
@@ -22,14 +25,15 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
 public final class ViewKind implements PieceKind {
-    private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20);
+    private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20, 1_000_000, 400);
     private static final long SLICE_ROWS = 100_000;
     private static final long COMPILE_MILLIS = 30_000;
     private static final String INPUT = "input_rows";
@@ -134,7 +138,7 @@ public final class ViewKind implements PieceKind {
                 && live.floor() == null
                 && rollup.run(live.hot(), out::addInOrder);
         if (!done) {
-            run(compiled().build.sql, rows, out, deadline);
+            run(compiled().build.sql, rows, deadline, out::addInOrder);
         }
     }
 
@@ -159,21 +163,46 @@ public final class ViewKind implements PieceKind {
             run(
                     compiled().merge.sql,
                     new Input.TableRows(pieceColumns(table), partials, List.of(), null),
-                    out,
-                    deadline);
+                    deadline,
+                    out::addInOrder);
         }
     }
 
-    private void run(String sql, Input input, PieceWriter out, Deadline deadline) {
+    private void run(String sql, Input input, Deadline deadline, Consumer<ColumnBatch> result) {
         try (BatchStream partials = engine.run(new Statement(sql, List.of(), Map.of(INPUT, input)), deadline)) {
             for (ColumnBatch batch = partials.next(); batch != null; batch = partials.next()) {
-                out.addInOrder(batch);
+                result.accept(batch);
             }
         }
     }
 
     @Override
-    public Function<Piece, Candidates> finder(Selection selection) {
-        return _ -> Candidates.ALL;
+    public Finder finder(Selection selection) {
+        return Finder.ALL;
+    }
+
+    /** The rows are filtered in Java first, so a node that has none of the wanted ones never starts DuckDB. */
+    @Override
+    public List<ColumnBatch> select(
+            List<HotBatch> rows, Selection selection, TableDefinition newest, Deadline deadline) {
+        ViewPlan plan = layout().stored();
+        List<ColumnBatch> wanted = new ArrayList<>();
+        RowFilter filter = new RowFilter(plan.tableColumns(), selection.rowFilters(), plan.tableColumns(), wanted::add);
+        filter.addAll(rows, () -> {});
+        filter.flush();
+        List<ColumnBatch> blocks = new ArrayList<>();
+        SortedRollup rollup = buildRollup();
+        if (wanted.isEmpty() || (rollup != null && rollup.run(plan.tableColumns(), wanted, blocks::add))) {
+            return blocks;
+        }
+        Input input = new Input.Batches(Results.columnsOf(plan.tableColumns()), wanted);
+        BatchBuilder block = new BatchBuilder(plan.partialColumns());
+        run(compiled().build.sql, input, deadline, partials -> {
+            for (int index = 0; index < block.columnCount(); index++) {
+                block.column(index).addRows(partials.column(index), 0, partials.rowCount());
+            }
+            blocks.add(block.build());
+        });
+        return blocks;
     }
 }

@@ -8,8 +8,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.engine.Statement;
-import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.extension.Views;
+import io.tidewater.query.sql.plan.Read;
 import io.tidewater.query.sql.plan.ViewPlan;
 import io.tidewater.query.stage.Concatenation;
 import io.tidewater.query.stage.Expiry;
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives a view's partial rows at a cut: from its pieces, and from the table's rows for whatever those do not cover. */
 public final class ViewReads implements Views {
+    private static final long MAX_ROWS_WITHOUT_TURN = 1_000_000;
+
     private final PieceReader pieces;
     private final RawRows raw;
 
@@ -38,45 +40,39 @@ public final class ViewReads implements Views {
         Cut cut = read.cut();
         long storageId = ViewKind.storageId(read.table(), read.view());
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
-        ViewKind kind = pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind running ? running : null;
-        if (kind == null) {
-            return withRawRows(read, pieces.withoutPieces(cut, columns, deadline), RawRows.Shortcut.NONE, deadline);
+        PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
+        if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
+            return PieceReader.withoutPieces(cut, columns, fromRows);
         }
         ViewLayout layout = kind.layout();
         ViewLayout.TimeKey key = layout.timeKey();
         boolean hasFloor = cut.retentionFloorMicros() != Cut.NO_FLOOR
                 && read.table().timeColumn().isPresent();
         if (hasFloor && key == null) {
-            return withRawRows(read, pieces.withoutPieces(cut, columns, deadline), shortcut(kind), deadline);
+            return PieceReader.withoutPieces(cut, columns, fromRows);
         }
+        PieceReader.Rest rest = hasFloor && key != null && key.widthMicros() > 0
+                ? ranges -> new Concatenation(columns)
+                        .add(() -> fromRows.open(ranges))
+                        .add(() -> bucketAcrossFloor(read, layout, key, ranges, deadline))
+                : fromRows;
         Expiry expiry = Expiry.of(key == null ? null : key.column(), cut.retentionFloorMicros());
-        Selection selection = new Selection(layout.shown(), read.keyFilters(), expiry, null);
-        PieceReader.Read kept = pieces.read(storageId, cut, selection, columns, deadline);
-        Concatenation rows = withRawRows(read, kept, shortcut(kind), deadline);
-        if (hasFloor && key != null && key.widthMicros() > 0) {
-            rows.add(() -> bucketAcrossFloor(read, layout, key, kept.uncovered(), deadline));
-        }
-        return rows;
+        Selection selection = new Selection(layout.shown(), read.keyFilters(), read.rowFilters(), expiry, null);
+        return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
     }
 
-    private static RawRows.Shortcut shortcut(ViewKind kind) {
-        SortedRollup rollup = kind.buildRollup();
-        ViewLayout layout = kind.layout();
-        if (rollup == null || !layout.shown().equals(layout.stored().partialColumns())) {
-            return RawRows.Shortcut.NONE;
+    private @Nullable BatchStream fromRows(Read read, PositionRanges ranges, Deadline deadline) {
+        if (ranges.isEmpty()) {
+            return null;
         }
-        return (rows, result) -> rollup.run(layout.stored().tableColumns(), rows, result);
-    }
-
-    private Concatenation withRawRows(Read read, PieceReader.Read kept, RawRows.Shortcut shortcut, Deadline deadline) {
         ViewPlan plan = read.plan();
-        RawRows.Work work = new RawRows.Work(
-                Statement.of(plan.partialSql(RawRows.INPUT)),
-                shortcut,
-                plan.tableColumns(),
-                kept.rows().columns());
-        return new Concatenation(kept.rows())
-                .add(() -> raw.compute(work, read.cut(), kept.uncovered(), read.rowFilters(), deadline));
+        RawRows.Work work =
+                new RawRows.Work(Statement.of(plan.partialSql(RawRows.INPUT)), plan.tableColumns(), read.rowFilters());
+        boolean isLookup =
+                read.rowFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
+        return isLookup
+                ? raw.computeInTurn(read.view().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline)
+                : raw.compute(work, read.cut(), ranges, deadline);
     }
 
     /** Pieces give only the buckets that start at the floor or later. These are the kept rows of the one before. */
@@ -102,8 +98,7 @@ public final class ViewReads implements Views {
         PositionRanges covered = PositionRanges.between(new long[cut.partitionCount()], cut.positions())
                 .minus(uncovered);
         Statement statement = new Statement(sql, List.of(cut.retentionFloorMicros()), Map.of());
-        RawRows.Work work = new RawRows.Work(
-                statement, RawRows.Shortcut.NONE, layout.stored().tableColumns(), Results.columnsOf(layout.shown()));
-        return raw.compute(work, cut, covered, filters, deadline);
+        RawRows.Work work = new RawRows.Work(statement, layout.stored().tableColumns(), filters);
+        return covered.isEmpty() ? null : raw.compute(work, cut, covered, deadline);
     }
 }

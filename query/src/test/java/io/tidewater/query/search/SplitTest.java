@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.stage.Candidates;
@@ -15,12 +17,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.TermsEnum;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,24 +43,32 @@ class SplitTest {
     private record Case(String search, Predicate<String> truth) {}
 
     @Test
-    void randomSearchesOfAMergedSplitEqualBruteForce() throws IOException {
+    void randomSearchesOnTheHeapAndOfAMergedSplitEqualBruteForce() throws IOException {
         List<String> texts = new ArrayList<>();
-        List<Piece> pieces = new ArrayList<>();
-        for (int count : List.of(1, 300, 2_500)) {
-            List<String> more = Stream.generate(() -> " " + words(random.nextInt(12)) + " ")
-                    .limit(count)
-                    .toList();
-            texts.addAll(more);
-            pieces.add(index(more));
-        }
-        try (PieceWriter out = writer();
-                SplitWriter split = new SplitWriter(out.scratchPath())) {
-            pieces.forEach(out::addAll);
-            split.addAll(pieces.stream().map(Split::of).toList());
-            split.finish(out);
+        try (PieceWriter out = writer(true);
+                SplitWriter split = new SplitWriter(out)) {
+            List<Piece> pieces = new ArrayList<>();
+            for (int count : List.of(1, 300, 2_500, 40)) {
+                List<String> more = Stream.generate(() -> " " + words(random.nextInt(12)) + " ")
+                        .limit(count)
+                        .toList();
+                texts.addAll(more);
+                Piece piece = index(more, count == 300);
+                pieces.add(piece);
+                for (int trial = 0; trial < 100; trial++) {
+                    check(randomCase(3), more, piece);
+                }
+                out.addAll(piece);
+                if (piece.isStorable()) {
+                    split.add(Split.of(piece));
+                } else {
+                    split.add(column(more));
+                }
+            }
+            split.finish();
             pieces.forEach(Piece::close);
             try (Piece merged = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
-                for (int trial = 0; trial < 500; trial++) {
+                for (int trial = 0; trial < 300; trial++) {
                     check(randomCase(3), texts, merged);
                 }
             }
@@ -62,12 +76,79 @@ class SplitTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void indexesTheSameWordsAsATestOfOneTextFinds() throws IOException {
+        List<String> parts = List.of(
+                "A",
+                "z9",
+                "longword",
+                "LongWords",
+                "x".repeat(200),
+                " ",
+                " ",
+                "-",
+                "'",
+                "\0",
+                "é",
+                "I\u0307",
+                "\u0301",
+                "ß",
+                "ﬁ",
+                "变",
+                "ก",
+                "Σ",
+                "कि",
+                "\u00A0",
+                "😀",
+                "𐐀",
+                "１");
+        List<String> texts = Stream.generate(() -> random.ints(random.nextInt(9), 0, parts.size())
+                        .mapToObj(parts::get)
+                        .collect(Collectors.joining()))
+                .limit(4_000)
+                .toList();
+        for (boolean isForStore : List.of(false, true)) {
+            try (Piece piece = index(texts, isForStore)) {
+                List<Map<Integer, String>> found = Stream.<Map<Integer, String>>generate(TreeMap::new)
+                        .limit(texts.size())
+                        .toList();
+                for (TermsEnum terms =
+                                Split.of(piece).segment().terms(Split.FIELD).iterator();
+                        terms.next() != null; ) {
+                    PostingsEnum uses = terms.postings(null, PostingsEnum.POSITIONS);
+                    while (uses.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+                        for (int use = 0; use < uses.freq(); use++) {
+                            found.get(uses.docID())
+                                    .put(uses.nextPosition(), terms.term().utf8ToString());
+                        }
+                    }
+                }
+                for (int row = 0; row < texts.size(); row++) {
+                    assertThat(found.get(row).values()).containsExactlyElementsOf(Words.of(texts.get(row)));
+                    assertThat(Split.of(piece).leastLength(row))
+                            .isEqualTo(found.get(row).size());
+                }
+            }
+        }
+    }
+
+    @Test
+    void textsWithoutWordsCanBeStoredAndSearched() throws IOException {
+        for (boolean isForStore : List.of(false, true)) {
+            try (Piece piece = index(List.of(" ", " "), isForStore)) {
+                check(new Case("NOT a*", _ -> true), List.of(" ", " "), piece);
+            }
+        }
+    }
+
     private static void check(Case wanted, List<String> texts, Piece piece) {
         List<Integer> truth = rowsWhere(texts, wanted.truth);
         Search search = new Search(wanted.search);
         assertThat(rowsWhere(texts, search::matches)).as(wanted.search).isEqualTo(truth);
         Candidates hits = Split.of(piece).find(search.toQuery(Split.FIELD));
-        assertThat(Stream.iterate(hits.firstFrom(0), row -> row != Candidates.END, row -> hits.firstFrom(row + 1))
+        int[] rows = new int[texts.size()];
+        assertThat(Arrays.stream(rows, 0, hits.collect(0, rows.length, rows))
+                        .boxed()
                         .toList())
                 .as(wanted.search)
                 .isEqualTo(truth);
@@ -130,20 +211,24 @@ class SplitTest {
                 .collect(Collectors.joining(" "));
     }
 
-    private Piece index(List<String> texts) throws IOException {
-        try (PieceWriter out = writer();
-                SplitWriter split = new SplitWriter(null)) {
-            for (String text : texts) {
-                out.addInOrder(new BatchBuilder(COLUMNS).addRow(text).build());
-                split.add(text);
-            }
-            split.finish(out);
+    private Piece index(List<String> texts, boolean isForStore) throws IOException {
+        try (PieceWriter out = writer(isForStore);
+                SplitWriter split = new SplitWriter(out)) {
+            out.addInOrder(new ColumnBatch(column(texts).bytes()));
+            split.add(column(texts));
+            split.finish();
             return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3);
         }
     }
 
-    private PieceWriter writer() {
+    private static ColumnVector column(List<String> texts) {
+        BatchBuilder rows = new BatchBuilder(COLUMNS);
+        texts.forEach(rows::addRow);
+        return rows.build().column(0);
+    }
+
+    private PieceWriter writer(boolean isForStore) {
         return new PieceWriter(
-                COLUMNS, () -> directory.resolve(UUID.randomUUID().toString()));
+                COLUMNS, () -> directory.resolve(UUID.randomUUID().toString()), isForStore);
     }
 }

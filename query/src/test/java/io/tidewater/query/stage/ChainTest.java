@@ -15,7 +15,7 @@ class ChainTest {
     private static final long SAVE_AFTER = 100;
 
     private final Chain chain = new Chain(new long[2]);
-    private final MergePolicy policy = new MergePolicy(SETTLE, SAVE_AFTER, 512 << 20);
+    private final MergePolicy policy = new MergePolicy(SETTLE, SAVE_AFTER, 512 << 20, 400);
 
     @Test
     void whenAnotherNodeSavesFirstThePiecesThatOverlapAreLetGo() {

@@ -208,7 +208,8 @@ class ViewKindTest {
     private PieceWriter writer() {
         return new PieceWriter(
                 kind.pieceColumns(table),
-                () -> directory.resolve(UUID.randomUUID().toString()));
+                () -> directory.resolve(UUID.randomUUID().toString()),
+                true);
     }
 
     private List<List<Object>> finish(Piece piece) {

@@ -2,6 +2,7 @@ package io.tidewater.query.sql.plan;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Results;
+import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.sql.plan.Conditions.Condition;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Exprs;
@@ -10,10 +11,10 @@ import io.tidewater.query.sql.tree.Order;
 import io.tidewater.query.sql.tree.Query;
 import io.tidewater.query.sql.tree.Relation;
 import io.tidewater.query.sql.tree.Select;
-import io.tidewater.spi.table.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -68,6 +69,9 @@ final class BlockPlanner {
     }
 
     private Query pushAggregation() {
+        if (select.from() instanceof Relation.Table table && indexed(table) != null) {
+            return pushRollupIntoSearch(table);
+        }
         Relation.Table driver = driver();
         Source.Table source = table(driver);
         List<Condition> conditions = conditions(driver, source);
@@ -101,6 +105,23 @@ final class BlockPlanner {
                         : null);
         return aggregation.finish(
                 add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
+    }
+
+    /** The nodes that find the hits also sum them up, if they can do so without DuckDB. */
+    private Query pushRollupIntoSearch(Relation.Table table) {
+        IndexedTable indexed = Objects.requireNonNull(indexed(table));
+        NotPushable.unless(select.where() == null && indexed.isAllConditions());
+        Aggregation aggregation = new Aggregation(block, select, scope, context.binder());
+        Rollup rollup = Rollups.of(aggregation.partials(), name -> field(indexed.source(), name))
+                .orElseThrow(NotPushable::new);
+        Relation hits = filtered(Read.Fragment.ROWS, table, indexed.rest());
+        Read.Fragment fragment = new Read.Fragment(
+                Read.Work.PARTIAL_AGGREGATE,
+                context.binder().print(aggregation.partials().fromRows(hits, null)),
+                Results.columnsOf(aggregation.partials().columns()),
+                List.of(),
+                rollup);
+        return aggregation.finish(search(table, indexed, fragment, null));
     }
 
     /** The one table that is scanned in parts. Every other is small enough to be sent to each part. */
@@ -145,6 +166,15 @@ final class BlockPlanner {
                 ? count
                 : Expr.Call.of("+", Expr.Cast.of(count, "BIGINT"), Expr.Cast.of(limit.offset(), "BIGINT"));
         NotPushable.unless(Conditions.isConstant(wanted));
+        IndexedTable indexed = indexed(table);
+        if (indexed != null) {
+            NotPushable.unless(!keys.isEmpty() && indexed.isAllConditions());
+            Column by = indexed.rankedColumn(keys.getFirst(), name -> field(indexed.source(), name));
+            Read.Ranking ranking =
+                    new Read.Ranking(count, limit.offset(), by, keys.getFirst().descending());
+            return block.withBody(
+                    select.withFrom(filtered(search(table, indexed, null, ranking), table, indexed.rest())));
+        }
         Read.Scan scan = filteredScan(table, table(table), keys, new Query.Limit(wanted, null, false));
         return block.withBody(select.withFrom(new Relation.Table(List.of(add(scan)), table.alias())));
     }
@@ -176,20 +206,12 @@ final class BlockPlanner {
     }
 
     private Relation readTable(Relation.Table table, Source.Table source) {
-        List<Expr> own = new ArrayList<>(filters.of(table));
-        List<Condition> conditions = conditions(table, source);
-        for (Expr conjunct : filters.of(table)) {
-            IndexDefinition index = indexFor(conjunct, source);
-            if (index != null) {
-                own.remove(conjunct);
-                Expr text = conjunct.children().getLast();
-                List<Column> fields = fields(table, source, own);
-                return filtered(
-                        add(new Read.Search(input(table), source.definition(), index, text, fields, conditions)),
-                        table,
-                        own);
-            }
+        IndexedTable indexed = indexed(table);
+        if (indexed != null) {
+            return filtered(search(table, indexed, null, null), table, indexed.rest());
         }
+        List<Expr> own = filters.of(table);
+        List<Condition> conditions = conditions(table, source);
         if (own.isEmpty() || Conditions.namesKeys(conditions, source.definition())) {
             // The scan finds a key's rows without DuckDB, so the filter runs once, here, rather than on every node.
             Read scan = new Read.Scan(input(table), source.definition(), scanned(table, source), conditions, null);
@@ -220,33 +242,34 @@ final class BlockPlanner {
         return new Read.Scan(input(table), source.definition(), fields, conditions(table, source), fragment);
     }
 
-    /** A table whose rows a fragment can work on. Those that an index finds come to the coordinator instead. */
+    /** A table whose rows a fragment can work on. Those that an index finds do not go through a scan. */
     private Source.Table table(Relation.Table member) {
-        if (scope.source(member) instanceof Source.Table source
-                && filters.of(member).stream().allMatch(conjunct -> indexFor(conjunct, source) == null)) {
+        if (scope.source(member) instanceof Source.Table source && indexed(member) == null) {
             return source;
         }
         throw new NotPushable();
     }
 
-    private static @Nullable IndexDefinition indexFor(Expr conjunct, Source.Table source) {
-        if (conjunct instanceof Expr.Call call
-                && call.name().equals("matches")
-                && call.arguments().size() == 2
-                && call.argument(0) instanceof Expr.Name name
-                && isText(call.argument(1))) {
-            int fieldId = field(source, name).orElseThrow().fieldId();
-            return source.definition().indexes().stream()
-                    .filter(index -> index.fieldId() == fieldId)
-                    .findFirst()
-                    .orElse(null);
-        }
-        return null;
+    private @Nullable IndexedTable indexed(Relation.Table table) {
+        return context.sources().get(table.name()) instanceof Source.Table source
+                ? IndexedTable.of(source, filters.of(table), name -> field(source, name))
+                : null;
     }
 
-    private static boolean isText(Expr expr) {
-        return expr instanceof Expr.Parameter
-                || (expr instanceof Expr.Literal literal && literal.kind() == Expr.Literal.Kind.STRING);
+    private String search(
+            Relation.Table table,
+            IndexedTable indexed,
+            Read.@Nullable Fragment fragment,
+            Read.@Nullable Ranking ranking) {
+        return add(new Read.Search(
+                input(table),
+                indexed.source().definition(),
+                indexed.index(),
+                indexed.query(),
+                fields(table, indexed.source(), indexed.rest()),
+                indexed.conditions(),
+                fragment,
+                ranking));
     }
 
     private List<Condition> conditions(Relation.Table table, Source.Table source) {

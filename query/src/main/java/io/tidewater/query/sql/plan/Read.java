@@ -68,20 +68,25 @@ public sealed interface Read {
         public static final String ROWS = "scanned";
     }
 
-    /** The rows that an index finds. {@code query} is a string or a parameter. */
+    /** The rows that an index finds, or a fragment's partial aggregates of them. {@code query} is a string or a parameter. */
     record Search(
             String input,
             TableDefinition table,
             IndexDefinition index,
             Expr query,
             List<Column> fields,
-            List<Condition> conditions)
+            List<Condition> conditions,
+            @Nullable Fragment fragment,
+            @Nullable Ranking ranking)
             implements Read {
         @Override
         public List<ResultColumn> columns() {
-            return Results.columnsOf(fields);
+            return fragment == null ? Results.columnsOf(fields) : fragment.columns();
         }
     }
+
+    /** A search's LIMIT, OFFSET and first sort key, which for the indexed text is its score. */
+    record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending) {}
 
     /** A view's partial rows. The conditions are on its keys. */
     record View(String input, Source.View view, List<Condition> conditions) implements Read {

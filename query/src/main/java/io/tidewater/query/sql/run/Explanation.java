@@ -92,12 +92,18 @@ final class Explanation {
         return switch (read) {
             case Read.Scan scan -> "scan of %s, %s".formatted(scan.table().name(), work(scan));
             case Read.Search search ->
-                "search of %s in index %s"
-                        .formatted(search.table().name(), search.index().name());
+                "search of %s in index %s%s"
+                        .formatted(search.table().name(), search.index().name(), work(search));
             case Read.View view ->
                 "partial rows of view " + view.view().definition().name();
             case Read.Internal internal -> "system." + internal.table().name();
         };
+    }
+
+    private static String work(Read.Search search) {
+        return search.fragment() != null
+                ? ", partial aggregate"
+                : search.ranking() != null ? ", best hits of each node" : "";
     }
 
     private static String work(Read.Scan scan) {

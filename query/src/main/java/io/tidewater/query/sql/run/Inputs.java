@@ -2,6 +2,7 @@ package io.tidewater.query.sql.run;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
@@ -15,6 +16,7 @@ import io.tidewater.query.sql.plan.Conditions;
 import io.tidewater.query.sql.plan.Constants;
 import io.tidewater.query.sql.plan.Plan;
 import io.tidewater.query.sql.plan.Read;
+import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +42,8 @@ final class Inputs {
 
     /** DuckDB multiplies estimates, which must not overflow. */
     private static final long MAX_ESTIMATED_ROWS = 1L << 32;
+
+    private static final int MAX_RANKED_HITS = 100_000;
 
     private final Engine engine;
     private final Readers readers;
@@ -177,7 +181,7 @@ final class Inputs {
         List<ColumnFilter> filters = pruned.filters();
         return switch (read) {
             case Read.Scan scan -> scan(scan, pruned);
-            case Read.Search search -> search(search, filters);
+            case Read.Search search -> search(search, pruned);
             case Read.View(String _, var view, var _) ->
                 readers.views()
                         .partials(
@@ -209,14 +213,40 @@ final class Inputs {
     }
 
     /** A search for NULL matches nothing. */
-    private BatchStream search(Read.Search search, List<ColumnFilter> filters) {
-        Cut cut = snapshot.cut(search.table().id());
+    private BatchStream search(Read.Search search, Pruning.Result pruned) {
+        Read.Fragment fragment = search.fragment();
+        ScanRequest.Fragment summary = fragment == null
+                ? null
+                : new ScanRequest.Fragment(
+                        Read.Fragment.ROWS,
+                        new Statement(fragment.sql(), arguments.values(), Map.of()),
+                        pruned.exact() ? fragment.rollup() : null);
+        Searches.Ranking ranking = search.ranking() != null && pruned.exact() ? ranking(search.ranking()) : null;
         return Constants.evaluate(search.query(), arguments)
-                .map(text -> readers.searches()
-                        .matches(
-                                new Searches.Read(
-                                        search.table(), search.index(), text.toString(), cut, search.fields(), filters),
-                                query.deadline()))
+                .map(text -> new Searches.Read(
+                        search.table(),
+                        search.index(),
+                        text.toString(),
+                        snapshot.cut(search.table().id()),
+                        search.fields(),
+                        pruned.filters(),
+                        summary,
+                        ranking))
+                .map(read -> readers.searches().matches(read, query.deadline()))
                 .orElseGet(() -> new RowStream(search.columns(), Stream.empty()));
+    }
+
+    private Searches.@Nullable Ranking ranking(Read.Ranking ranking) {
+        long count = rankedHits(ranking.count()) + (ranking.offset() == null ? 0 : rankedHits(ranking.offset()));
+        return count < 1 || count >= MAX_RANKED_HITS
+                ? null
+                : new Searches.Ranking((int) count, ranking.by().fieldId(), ranking.descending());
+    }
+
+    private long rankedHits(Expr count) {
+        return Constants.evaluate(count, arguments)
+                .flatMap(value -> Constants.asFilterValue(value, ColumnType.BIGINT))
+                .map(value -> Math.clamp((Long) value, 0, MAX_RANKED_HITS))
+                .orElse(MAX_RANKED_HITS);
     }
 }
