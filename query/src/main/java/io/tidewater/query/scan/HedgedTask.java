@@ -5,10 +5,13 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.scan.ScanProtocol.End;
 import io.tidewater.query.scan.ScanProtocol.Task;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +46,29 @@ final class HedgedTask {
         this.out = out;
     }
 
+    /** Starts the originals of tasks for different nodes. Each must then be {@link #run}. */
+    static void startTogether(List<HedgedTask> tasks) {
+        tasks.forEach(one -> {
+            one.tools.tasks().add(one.original);
+            one.result.enlist(one.original);
+        });
+        // A filter for files can be as long as a cut, so it is not sent to the nodes that have no use for it.
+        tasks.stream()
+                .collect(Collectors.partitioningBy(
+                        one -> one.task.fileFilter() == null,
+                        Collectors.mapping(one -> one.original, Collectors.toList())))
+                .values()
+                .forEach(RemoteTask::startTogether);
+    }
+
+    RemoteTask original() {
+        return original;
+    }
+
+    Task task() {
+        return task;
+    }
+
     /** Whether any of its rows have been passed on, after which it cannot be run again. */
     boolean hasDelivered() {
         return delivered;
@@ -55,9 +81,11 @@ final class HedgedTask {
      */
     End run(Supplier<@Nullable String> standIn) {
         long patienceMillis = ReadPlanner.patienceMillis(task);
-        Future<?> alarm = tools.timer()
-                .scheduleWithFixedDelay(
-                        () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
+        Future<?> alarm = original.isOver()
+                ? CompletableFuture.completedFuture(null)
+                : tools.timer()
+                        .scheduleWithFixedDelay(
+                                () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
         try (Holdback rows = new Holdback(tools.holdbackBytes(), this::passOnOriginal)) {
             End end = read(original, rows);
             requireOriginalWins();

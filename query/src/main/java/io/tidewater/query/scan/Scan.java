@@ -21,13 +21,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
@@ -47,7 +43,6 @@ final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
     private static final int WAVE_FILES = 4096;
 
-    private static final int TASKS_PER_NODE = 2;
     private static final int MAX_FILE_ATTEMPTS = 6;
     /** The first choice of node, another, and the first again. */
     private static final int MAX_FILE_ATTEMPTS_WITHOUT_STORE = 3;
@@ -82,7 +77,6 @@ final class Scan {
     private final boolean local;
     private final Deadline deadline;
     private final ScanResult result;
-    private final Map<String, Semaphore> slots = new ConcurrentHashMap<>();
     private volatile @Nullable TidewaterException lastRefusal;
 
     // Replaced only while no task runs.
@@ -272,35 +266,37 @@ final class Scan {
             }
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
-            Queue<DataFile> failedFiles = new ConcurrentLinkedQueue<>();
-            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-                assignFiles(unread, avoided).forEach((node, ofNode) -> {
-                    for (List<DataFile> ofTask : ReadPlanner.tasksOf(
-                            ofNode, job.key() == null, tools.cache().capacityBytes())) {
-                        Task task = taskOf(hotLeft.remove(node), ofTask, fileFilter);
-                        threads.execute(() -> {
-                            TidewaterException failure = runTask(node, task);
-                            if (failure != null) {
-                                // A stand-in that could not fetch a file says more than a first choice that is dead.
-                                if (!failedNodes.contains(node)) {
-                                    fileFailure.set(failure);
-                                }
-                                failedNodes.add(node);
-                                failedFiles.addAll(ofTask);
-                            }
-                        });
+            Set<String> failedKeys = ConcurrentHashMap.newKeySet();
+            Wave wave = new Wave(tools, result, rows::add, this::standInFor, (node, task, failure) -> {
+                lastRefusal = failure;
+                if (!task.files().isEmpty()) {
+                    // A stand-in that could not fetch a file says more than a first choice that is dead.
+                    if (failedNodes.add(node)) {
+                        fileFailure.set(failure);
                     }
-                });
-                hotLeft.forEach((node, ranges) ->
-                        threads.execute(() -> runTask(node, taskOf(ranges, List.of(), null))));
-                hotLeft.clear();
-            }
+                    task.files().forEach(file -> failedKeys.add(file.key()));
+                }
+            });
+            assignFiles(unread, avoided).forEach((node, ofNode) -> {
+                for (List<DataFile> ofTask : ReadPlanner.tasksOf(
+                        ofNode, job.key() == null, tools.cache().capacityBytes())) {
+                    wave.add(node, taskOf(hotLeft.remove(node), ofTask, fileFilter));
+                }
+            });
+            hotLeft.forEach((node, ranges) -> wave.add(node, taskOf(ranges, List.of(), null)));
+            hotLeft.clear();
+            tiling.coverAll(wave.run());
             result.check();
-            unread = List.copyOf(failedFiles);
+            unread = unread.stream()
+                    .filter(file -> failedKeys.contains(file.key()))
+                    .toList();
         }
     }
 
     private Map<String, List<DataFile>> assignFiles(List<DataFile> files, Set<String> avoided) {
+        if (files.isEmpty()) {
+            return Map.of();
+        }
         String self = tools.node().nodeId();
         return local
                 ? Map.of(self, files)
@@ -317,28 +313,6 @@ final class Scan {
                         .toList(),
                 fileFilter,
                 deadline.remainingMillis());
-    }
-
-    /** Returns why it failed, or null. If it cannot be tried again, the whole scan fails. */
-    private @Nullable TidewaterException runTask(String node, Task task) {
-        HedgedTask hedged = new HedgedTask(tools, result, node, task, rows::add);
-        Semaphore slot = slots.computeIfAbsent(node, _ -> new Semaphore(TASKS_PER_NODE));
-        slot.acquireUninterruptibly();
-        try {
-            ScanProtocol.End end = hedged.run(() -> standInFor(node, task));
-            result.countTask(end);
-            tiling.cover(end.covered());
-            return null;
-        } catch (RuntimeException | Error e) {
-            TidewaterException failure = TidewaterException.from(e);
-            lastRefusal = failure;
-            if (hedged.hasDelivered() || !failure.code().isTransient() || deadline.hasPassed()) {
-                result.fail(failure);
-            }
-            return failure;
-        } finally {
-            slot.release();
-        }
     }
 
     private @Nullable String standInFor(String node, Task task) {

@@ -80,6 +80,11 @@ final class ScanResult implements Scans.Result {
         return deadline;
     }
 
+    /** Cancels the task if the scan fails or is closed before it has been read. */
+    void enlist(RemoteTask task) {
+        tasks.add(task);
+    }
+
     /** Reads a task to its end, unless the scan fails or is closed first. */
     ScanProtocol.End read(RemoteTask task, Consumer<ColumnBatch> rows) {
         tasks.add(task);
@@ -91,6 +96,9 @@ final class ScanResult implements Scans.Result {
                 }
                 page.batches().forEach(rows);
             });
+        } catch (RuntimeException e) {
+            task.cancel();
+            throw e;
         } finally {
             tasks.remove(task);
         }

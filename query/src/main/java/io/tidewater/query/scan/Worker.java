@@ -8,24 +8,28 @@ import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.DuckErrors;
 import io.tidewater.query.scan.ScanProtocol.Page;
+import io.tidewater.query.scan.ScanProtocol.RunId;
+import io.tidewater.query.scan.ScanProtocol.Started;
 import io.tidewater.query.scan.ScanProtocol.Task;
-import io.tidewater.query.scan.ScanProtocol.TaskId;
+import io.tidewater.spi.fanout.Fanout;
 import io.tidewater.spi.node.NodeContext;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 
 /** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
 final class Worker implements AutoCloseable {
     private static final int MAX_TASKS = 256;
 
     private final TaskRun.Tools tools;
-    private final Map<TaskId, Exchange> running = new ConcurrentHashMap<>();
+    private final Map<RunId, Exchange> running = new ConcurrentHashMap<>();
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
             0,
             MAX_TASKS,
@@ -39,13 +43,11 @@ final class Worker implements AutoCloseable {
         this.tools = tools;
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
-        node.peers().serve(ScanProtocol.START, this::start);
+        Fanout fanout = node.peers().fanout();
+        fanout.serve(ScanProtocol.START, (order, share, coordinator) -> start(order.with(share), coordinator));
         node.peers().serve(ScanProtocol.NEXT, (id, _) -> next(id));
-        node.peers().serve(ScanProtocol.CANCEL, (id, _) -> {
-            Exchange exchange = running.get(id);
-            if (exchange != null) {
-                cancel(exchange);
-            }
+        fanout.serve(ScanProtocol.CANCEL, (_, taskId, _) -> {
+            cancel(run -> run.task().value() == taskId);
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         node.peers().onDisconnect(this::abandon);
@@ -55,13 +57,13 @@ final class Worker implements AutoCloseable {
     void abandon(String coordinator) {
         running.values().stream()
                 .filter(exchange -> exchange.coordinator().equals(coordinator))
-                .forEach(Worker::cancel);
+                .forEach(Worker::stop);
     }
 
     @Override
     public void close() {
         threads.shutdown();
-        running.values().forEach(Worker::cancel);
+        running.values().forEach(Worker::stop);
         try {
             // Tasks read the log's memory, which goes when the node stops.
             threads.awaitTermination(5, TimeUnit.SECONDS);
@@ -70,34 +72,36 @@ final class Worker implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Page> start(Task task, String coordinator) {
+    private CompletableFuture<Started> start(Task task, String coordinator) {
         tasks.increment();
         Exchange exchange = new Exchange(coordinator, Deadline.afterMillis(task.timeoutMillis()));
         CompletableFuture<Page> first = exchange.ask();
-        running.put(task.id(), exchange);
+        RunId id = new RunId(task.id(), ThreadLocalRandom.current().nextLong());
+        running.put(id, exchange);
         try {
-            threads.execute(() -> run(task, exchange));
+            threads.execute(() -> run(id, task, exchange));
         } catch (RejectedExecutionException e) {
-            running.remove(task.id());
+            running.remove(id);
             exchange.fail(
                     threads.isShutdown()
                             ? DuckErrors.failure(ErrorCode.UNAVAILABLE, "A node is stopping")
                             : DuckErrors.failure(ErrorCode.OVERLOADED, "A node is running too many scans"));
         }
-        return first;
+        return first.thenApply(page -> new Started(id.number(), page));
     }
 
-    private void run(Task task, Exchange exchange) {
+    private void run(RunId id, Task task, Exchange exchange) {
         try {
             new TaskRun(tools, task, exchange).run();
         } catch (RuntimeException | Error e) {
             exchange.sendFailure(TidewaterException.from(e));
         } finally {
-            running.remove(task.id());
+            running.remove(id);
         }
     }
 
-    private CompletableFuture<Page> next(TaskId id) {
+    private CompletableFuture<Page> next(RunId id) {
+        cancel(twin -> twin.task().equals(id.task()) && !twin.equals(id));
         Exchange exchange = running.get(id);
         return exchange != null
                 ? exchange.ask()
@@ -105,7 +109,15 @@ final class Worker implements AutoCloseable {
                         ErrorCode.UNAVAILABLE, "A node gave up its part of the query before the result was read"));
     }
 
-    private static void cancel(Exchange exchange) {
+    private void cancel(Predicate<RunId> unwanted) {
+        running.forEach((id, exchange) -> {
+            if (unwanted.test(id)) {
+                stop(exchange);
+            }
+        });
+    }
+
+    private static void stop(Exchange exchange) {
         BatchStream statement = exchange.fail(BatchQueue.cancelled());
         if (statement != null) {
             Thread.startVirtualThread(statement::close);

@@ -11,13 +11,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +30,37 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderRouter {
     private static final long FIRST_PAUSE_MILLIS = 2;
-    private static final long LONGEST_PAUSE_MILLIS = 50;
 
-    /** One attempt. It must be safe to repeat, and an abandoned one may still complete. */
+    /** The longest pause is a millisecond for each node, within these limits. A large cluster has many that ask again. */
+    private static final long MIN_LONGEST_PAUSE_MILLIS = 50;
+
+    private static final long MAX_LONGEST_PAUSE_MILLIS = 250;
+
+    /** A {@link Round} that takes one leader at a time. */
     public interface Ask<T> {
         /** Completes with the items that the node could not answer for. */
         CompletableFuture<List<T>> of(String nodeId, List<T> items);
     }
 
+    private record Leaders(TablePlacement placement, Map<String, List<Integer>> partitions) {}
+
     private final Cluster cluster;
     private final ScheduledExecutorService timer;
-    private final Set<Attempt<?>> inFlight = ConcurrentHashMap.newKeySet();
+    private final Set<Errand<?>> errands = ConcurrentHashMap.newKeySet();
+    private final Map<Long, Leaders> leadersByTable = new ConcurrentHashMap<>();
 
     public LeaderRouter(Cluster cluster, ScheduledExecutorService timer) {
         this.cluster = cluster;
         this.timer = timer;
-        cluster.subscribe(_ -> timer.execute(() -> inFlight.forEach(Attempt::abandonIfMoved)));
+        cluster.subscribe(state -> {
+            leadersByTable.keySet().retainAll(state.tables().keySet());
+            timer.execute(() -> errands.forEach(Errand::followMoves));
+        });
+    }
+
+    public <T> CompletableFuture<List<T>> ask(
+            long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, Ask<T> ask) {
+        return askInRounds(tableId, items, partitionOf, deadline, byLeader -> Round.each(byLeader, ask::of));
     }
 
     /**
@@ -49,9 +68,17 @@ public final class LeaderRouter {
      *
      * @return the items that are still unanswered
      */
-    public <T> CompletableFuture<List<T>> ask(
-            long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, Ask<T> ask) {
-        return new Errand<>(tableId, partitionOf, deadline, ask).start(items);
+    public <T> CompletableFuture<List<T>> askInRounds(
+            long tableId, List<T> items, ToIntFunction<T> partitionOf, Deadline deadline, Round<T> round) {
+        return items.isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : new Errand<>(tableId, partitionOf, round)
+                        .start(table -> byLeader(table, items, partitionOf), deadline);
+    }
+
+    /** The same for every partition of a table. */
+    public CompletableFuture<List<Integer>> askAll(long tableId, Deadline deadline, Round<Integer> round) {
+        return new Errand<>(tableId, Integer::intValue, round).start(this::partitionsByLeader, deadline);
     }
 
     /** The error for partitions that gave no answer. */
@@ -65,24 +92,64 @@ public final class LeaderRouter {
                         .formatted(table.definition().name(), first, table.leader(first), more));
     }
 
+    @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.
+    private Map<String, List<Integer>> partitionsByLeader(TablePlacement table) {
+        Leaders known = leadersByTable.get(table.definition().id());
+        if (known == null || known.placement() != table) {
+            List<Integer> all =
+                    IntStream.range(0, table.assignments().size()).boxed().toList();
+            known = new Leaders(table, byLeader(table, all, Integer::intValue));
+            leadersByTable.put(table.definition().id(), known);
+        }
+        return known.partitions();
+    }
+
+    private static <T> Map<String, List<T>> byLeader(
+            TablePlacement table, List<T> items, ToIntFunction<T> partitionOf) {
+        Map<String, List<T>> groups = new HashMap<>();
+        for (T item : items) {
+            groups.computeIfAbsent(table.leader(partitionOf.applyAsInt(item)), _ -> new ArrayList<>())
+                    .add(item);
+        }
+        return groups;
+    }
+
+    /** Some items with the node that was taken for their leader. Attempts differ by identity. */
+    private static final class Attempt<T> {
+        final TablePlacement placement;
+        final String leader;
+        final List<T> items;
+
+        Attempt(TablePlacement placement, String leader, List<T> items) {
+            this.placement = placement;
+            this.leader = leader;
+            this.items = items;
+        }
+    }
+
     private final class Errand<T> {
         private final long tableId;
         private final ToIntFunction<T> partitionOf;
-        private final Deadline deadline;
-        private final Ask<T> ask;
+        private final Round<T> round;
         private final CompletableFuture<List<T>> done = new CompletableFuture<>();
-        /** Every unanswered item is in exactly one of these. */
-        private final Set<Attempt<T>> open = new HashSet<>();
 
-        Errand(long tableId, ToIntFunction<T> partitionOf, Deadline deadline, Ask<T> ask) {
+        // Guarded by this. Every unanswered item is in exactly one attempt. Those that have failed rest, and go again
+        // together.
+        private final Set<Attempt<T>> open = new HashSet<>();
+        private final List<Attempt<T>> resting = new ArrayList<>();
+        private long pauseMillis;
+        private @Nullable Future<?> retry;
+
+        Errand(long tableId, ToIntFunction<T> partitionOf, Round<T> round) {
             this.tableId = tableId;
             this.partitionOf = partitionOf;
-            this.deadline = deadline;
-            this.ask = ask;
+            this.round = round;
         }
 
-        CompletableFuture<List<T>> start(List<T> items) {
-            replace(null, items, 0);
+        CompletableFuture<List<T>> start(Function<TablePlacement, Map<String, List<T>>> group, Deadline deadline) {
+            errands.add(this);
+            done.whenComplete((_, _) -> errands.remove(this));
+            send(group);
             if (!done.isDone()) {
                 var expiry = timer.schedule(this::expire, deadline.remainingMillis(), TimeUnit.MILLISECONDS);
                 done.whenComplete((_, _) -> expiry.cancel(false));
@@ -90,104 +157,106 @@ public final class LeaderRouter {
             return done;
         }
 
-        /** Puts new attempts for the items in the place of one that has ended. */
-        void replace(@Nullable Attempt<T> ended, List<T> items, long pauseMillis) {
+        /** Gives up the attempts whose leader has been replaced, and cuts their rest short. */
+        synchronized void followMoves() {
+            TablePlacement now = cluster.state().tables().get(tableId);
+            open.removeIf(attempt -> hasMoved(attempt, now) && resting.add(attempt));
+            if (resting.stream().anyMatch(attempt -> hasMoved(attempt, now))) {
+                pauseMillis = 0;
+                scheduleRetry();
+            }
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private boolean hasMoved(Attempt<T> attempt, @Nullable TablePlacement now) {
+            return now == null
+                    || (now != attempt.placement
+                            && attempt.items.stream()
+                                    .anyMatch(item -> !now.leader(partitionOf.applyAsInt(item))
+                                            .equals(attempt.leader)));
+        }
+
+        @SuppressWarnings("ReferenceEquality")
+        private void send(Function<TablePlacement, Map<String, List<T>>> group) {
             try {
-                List<Attempt<T>> attempts = items.isEmpty() || done.isDone() ? List.of() : byLeader(items, pauseMillis);
-                boolean finished;
+                TablePlacement table = cluster.state().table(tableId);
+                Map<String, List<T>> groups;
+                List<Attempt<T>> attempts = new ArrayList<>();
                 synchronized (this) {
-                    open.remove(ended);
+                    retry = null;
+                    groups = group.apply(table);
+                    groups.forEach((leader, items) -> attempts.add(new Attempt<>(table, leader, items)));
                     open.addAll(attempts);
-                    finished = open.isEmpty() && items.isEmpty();
                 }
-                if (finished) {
-                    done.complete(List.of());
+                if (attempts.isEmpty() || done.isDone()) {
+                    return;
                 }
-                attempts.forEach(Attempt::send);
+                Map<String, CompletableFuture<List<T>>> answers = round.ask(groups);
+                for (Attempt<T> attempt : attempts) {
+                    Objects.requireNonNull(answers.get(attempt.leader))
+                            .whenComplete((rest, failure) -> end(attempt, rest, failure));
+                }
+                if (cluster.state().tables().get(tableId) != table) {
+                    followMoves();
+                }
             } catch (RuntimeException e) {
                 done.completeExceptionally(e);
             }
         }
 
-        private List<Attempt<T>> byLeader(List<T> items, long pauseMillis) {
-            TablePlacement table = cluster.state().table(tableId);
-            Map<String, List<T>> groups = new HashMap<>();
-            for (T item : items) {
-                groups.computeIfAbsent(table.leader(partitionOf.applyAsInt(item)), _ -> new ArrayList<>())
-                        .add(item);
+        private void end(Attempt<T> attempt, List<T> rest, @Nullable Throwable failure) {
+            TidewaterException cause = failure == null ? null : TidewaterException.from(failure);
+            synchronized (this) {
+                if (!open.contains(attempt)) {
+                    return;
+                }
+                if (cause == null || cause.code().isTransient()) {
+                    open.remove(attempt);
+                    List<T> left = cause == null ? rest : attempt.items;
+                    if (!left.isEmpty()) {
+                        resting.add(new Attempt<>(attempt.placement, attempt.leader, left));
+                        if (retry == null) {
+                            scheduleRetry();
+                        }
+                    }
+                    if (!open.isEmpty() || !resting.isEmpty()) {
+                        return;
+                    }
+                }
             }
-            List<Attempt<T>> attempts = new ArrayList<>(groups.size());
-            groups.forEach((leader, group) -> attempts.add(new Attempt<>(this, table, leader, group, pauseMillis)));
-            return attempts;
+            if (cause == null) {
+                done.complete(List.of());
+            } else {
+                done.completeExceptionally(cause);
+            }
+        }
+
+        private void scheduleRetry() {
+            if (retry != null) {
+                retry.cancel(false);
+            }
+            long longestMillis =
+                    Math.clamp(cluster.state().members().size(), MIN_LONGEST_PAUSE_MILLIS, MAX_LONGEST_PAUSE_MILLIS);
+            pauseMillis = Math.clamp(pauseMillis * 2, FIRST_PAUSE_MILLIS, longestMillis);
+            retry = timer.schedule(() -> send(this::takeResting), pauseMillis, TimeUnit.MILLISECONDS);
+        }
+
+        private Map<String, List<T>> takeResting(TablePlacement table) {
+            List<T> items = itemsOf(resting.stream());
+            resting.clear();
+            return byLeader(table, items, partitionOf);
         }
 
         private void expire() {
-            List<Attempt<T>> left;
+            List<T> left;
             synchronized (this) {
-                left = List.copyOf(open);
+                left = itemsOf(Stream.concat(open.stream(), resting.stream()));
             }
-            left.forEach(inFlight::remove);
-            done.complete(left.stream()
-                    .flatMap(attempt -> attempt.unanswered.stream())
-                    .toList());
-        }
-    }
-
-    private final class Attempt<T> {
-        private final Errand<T> errand;
-        private final TablePlacement placement;
-        private final String leader;
-        private final long pauseMillis;
-        private final AtomicBoolean ended = new AtomicBoolean();
-        private volatile List<T> unanswered;
-
-        Attempt(Errand<T> errand, TablePlacement placement, String leader, List<T> items, long pauseMillis) {
-            this.errand = errand;
-            this.placement = placement;
-            this.leader = leader;
-            this.unanswered = items;
-            this.pauseMillis = pauseMillis;
+            done.complete(left);
         }
 
-        void send() {
-            inFlight.add(this);
-            errand.ask.of(leader, unanswered).whenComplete((rest, failure) -> {
-                if (failure == null) {
-                    end(rest);
-                } else if (TidewaterException.from(failure).code().isTransient()) {
-                    end(unanswered);
-                } else if (!ended.getAndSet(true)) {
-                    inFlight.remove(this);
-                    errand.done.completeExceptionally(TidewaterException.from(failure));
-                }
-            });
-            abandonIfMoved();
-        }
-
-        @SuppressWarnings("ReferenceEquality") // Unchanged placements are shared between states.
-        void abandonIfMoved() {
-            TablePlacement now = cluster.state().tables().get(errand.tableId);
-            if (now == null
-                    || (now != placement
-                            && unanswered.stream()
-                                    .anyMatch(item -> !now.leader(errand.partitionOf.applyAsInt(item))
-                                            .equals(leader)))) {
-                end(unanswered);
-            }
-        }
-
-        private void end(List<T> rest) {
-            if (ended.getAndSet(true)) {
-                return;
-            }
-            inFlight.remove(this);
-            unanswered = rest;
-            if (rest.isEmpty()) {
-                errand.replace(this, rest, 0);
-            } else {
-                long pause = Math.clamp(pauseMillis * 2, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
-                timer.schedule(() -> errand.replace(this, rest, pause), pause, TimeUnit.MILLISECONDS);
-            }
+        private List<T> itemsOf(Stream<Attempt<T>> attempts) {
+            return attempts.flatMap(attempt -> attempt.items.stream()).toList();
         }
     }
 }

@@ -6,13 +6,15 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Round;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.fanout.Fanout;
 import io.tidewater.spi.lake.Catalog;
-import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -24,12 +26,12 @@ final class CutChooser {
     /** How long a {@code stale_ok} query waits for a partition that answered last time. */
     private static final long STALE_PATIENCE_MILLIS = 300;
 
-    private final Peers peers;
+    private final Fanout fanout;
     private final LeaderRouter router;
     private final Catalog catalog;
 
-    CutChooser(Peers peers, LeaderRouter router, Catalog catalog) {
-        this.peers = peers;
+    CutChooser(Fanout fanout, LeaderRouter router, Catalog catalog) {
+        this.fanout = fanout;
         this.router = router;
         this.catalog = catalog;
     }
@@ -59,13 +61,11 @@ final class CutChooser {
                                     .filter(partition -> !required.contains(partition))
                                     .toList(),
                             deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2)),
-                            gathering::ask);
-            return router.ask(
-                            definition.id(),
-                            staleOk ? List.copyOf(required) : memory.allPartitions,
-                            Integer::intValue,
-                            deadline,
-                            gathering::ask)
+                            gathering);
+            return (staleOk
+                            ? router.askInRounds(
+                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, gathering)
+                            : router.askAll(definition.id(), deadline, gathering))
                     .thenCombine(skipped, (missing, behind) -> {
                         if (!missing.isEmpty()) {
                             throw router.unreachable(definition.id(), missing);
@@ -120,17 +120,12 @@ final class CutChooser {
         List<Token.Mark> lower = TokenMarks.in(definition, after);
         List<Token.Mark> toCheck = unproved(
                 Stream.concat(marks.stream(), lower.stream()).toList(), memory, catalog.knownBoundary(definition.id()));
-        return router.ask(
+        return router.askInRounds(
                         definition.id(),
                         toCheck,
                         Token.Mark::partition,
                         deadline,
-                        (nodeId, some) -> peers.call(
-                                        nodeId,
-                                        StageProtocol.AWAIT,
-                                        replicated(definition.id(), some, deadline),
-                                        deadline.remainingMillis())
-                                .thenApply(_ -> List.of()))
+                        StageProtocol.awaiting(fanout, definition.id(), () -> Stage.REPLICATED, deadline))
                 .thenApply(missing -> {
                     if (!missing.isEmpty()) {
                         throw router.unreachable(
@@ -169,47 +164,66 @@ final class CutChooser {
                 .toList();
     }
 
-    private static StageProtocol.Await replicated(long tableId, List<Token.Mark> marks, Deadline deadline) {
-        return new StageProtocol.Await(
-                StageProtocol.Marks.of(tableId, marks), Stage.REPLICATED, deadline.remainingMillis());
-    }
-
     /** The positions of one cut, as the leaders' answers come in. */
-    private final class Gathering {
+    private final class Gathering implements Round<Integer> {
         private final long tableId;
         private final long[] positions;
-        private final List<Token.Mark> marks;
+        private final Map<Integer, List<Token.Mark>> marks;
         private final Deadline deadline;
+
+        /** By partition, the last answer that had it. Only one to a question with the partition's marks settles it. */
+        private final int[] givenBy;
+
+        private int answers;
 
         Gathering(long tableId, long[] start, List<Token.Mark> marks, Deadline deadline) {
             this.tableId = tableId;
             this.positions = start;
-            this.marks = marks;
+            this.marks = marks.stream().collect(Collectors.groupingBy(Token.Mark::partition));
             this.deadline = deadline;
+            this.givenBy = new int[start.length];
         }
 
-        CompletableFuture<List<Integer>> ask(String nodeId, List<Integer> partitions) {
-            BitSet asked = new BitSet(positions.length);
-            partitions.forEach(asked::set);
-            List<Token.Mark> awaited =
-                    marks.stream().filter(mark -> asked.get(mark.partition())).toList();
-            return peers.call(
-                            nodeId,
+        @Override
+        public Map<String, CompletableFuture<List<Integer>>> ask(Map<String, List<Integer>> asked) {
+            return Round.each(
+                    fanout.ask(
                             StageProtocol.CUT,
-                            replicated(tableId, awaited, deadline),
-                            deadline.remainingMillis())
-                    .thenApply(answer -> take(answer, asked));
+                            tableId,
+                            Round.each(asked, (_, partitions) -> after(partitions)),
+                            deadline),
+                    (leader, answer) -> answer.thenApply(given -> take(given, asked.getOrDefault(leader, List.of()))));
         }
 
-        private synchronized List<Integer> take(StageProtocol.Replicated answer, BitSet asked) {
-            for (int index = 0; index < answer.partitions().length; index++) {
-                int partition = answer.partitions()[index];
-                if (asked.get(partition)) {
-                    asked.clear(partition);
-                    positions[partition] = Math.max(positions[partition], answer.positions()[index]);
+        private StageProtocol.After after(List<Integer> partitions) {
+            List<Token.Mark> awaited = new ArrayList<>();
+            if (!marks.isEmpty()) {
+                for (Integer partition : partitions) {
+                    List<Token.Mark> ofPartition = marks.get(partition);
+                    if (ofPartition != null) {
+                        awaited.addAll(ofPartition);
+                    }
                 }
             }
-            return asked.stream().boxed().toList();
+            return awaited.isEmpty()
+                    ? StageProtocol.After.NOTHING
+                    : new StageProtocol.After(awaited, deadline.remainingMillis());
+        }
+
+        private synchronized List<Integer> take(StageProtocol.Replicated answer, List<Integer> asked) {
+            answers++;
+            for (int index = 0; index < answer.partitions().length; index++) {
+                int partition = answer.partitions()[index];
+                givenBy[partition] = answers;
+                positions[partition] = Math.max(positions[partition], answer.positions()[index]);
+            }
+            List<Integer> rest = new ArrayList<>();
+            for (Integer partition : asked) {
+                if (givenBy[partition] != answers) {
+                    rest.add(partition);
+                }
+            }
+            return rest;
         }
 
         synchronized long[] positions() {

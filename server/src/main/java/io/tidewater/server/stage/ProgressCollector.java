@@ -3,9 +3,11 @@ package io.tidewater.server.stage;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Round;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.fanout.Fanout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -36,7 +38,7 @@ final class ProgressCollector {
     }
 
     static CompletableFuture<TableProgress> collect(
-            Peers peers,
+            Fanout fanout,
             LeaderRouter router,
             TablePlacement table,
             TableMemory memory,
@@ -50,12 +52,14 @@ final class ProgressCollector {
                         tableId,
                         memory.allPartitions,
                         deadline.atMostMillis(PATIENCE_MILLIS),
-                        (nodeId, partitions) -> peers.call(
-                                        nodeId,
+                        asked -> Round.each(
+                                fanout.ask(
                                         StageProtocol.FIGURES,
-                                        new StageProtocol.OfTable(tableId),
-                                        PATIENCE_MILLIS)
-                                .thenApply(figures -> collector.take(nodeId, figures, partitions)))
+                                        tableId,
+                                        Round.each(asked, (_, _) -> Empty.VALUE),
+                                        Deadline.afterMillis(PATIENCE_MILLIS)),
+                                (nodeId, answer) -> answer.thenApply(figures ->
+                                        collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
                 .thenApply(_ -> collector.finish(memory.silence, retentionFloorMicros));
     }
 

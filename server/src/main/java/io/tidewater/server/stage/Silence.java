@@ -3,6 +3,7 @@ package io.tidewater.server.stage;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Round;
 import io.tidewater.spi.cluster.TablePlacement;
 import java.util.Collection;
 import java.util.HashSet;
@@ -26,36 +27,32 @@ final class Silence {
 
     /** Asks about the partitions, and completes with those that gave no answer. */
     CompletableFuture<List<Integer>> ask(
-            LeaderRouter router,
-            long tableId,
-            List<Integer> partitions,
-            Deadline patience,
-            LeaderRouter.Ask<Integer> ask) {
-        LeaderRouter.Ask<Integer> noting =
-                (nodeId, asked) -> ask.of(nodeId, asked).thenApply(rest -> {
-                    // An answer that comes after the grace still ends the silence.
-                    if (!sinceNanos.isEmpty()) {
-                        Set<Integer> unanswered = new HashSet<>(rest);
-                        asked.stream()
-                                .filter(partition -> !unanswered.contains(partition))
-                                .forEach(sinceNanos::remove);
-                    }
-                    return rest;
-                });
+            LeaderRouter router, long tableId, List<Integer> partitions, Deadline patience, Round<Integer> round) {
+        Round<Integer> noting = round.then((asked, answer) -> answer.thenApply(rest -> {
+            // An answer that comes after the grace still ends the silence.
+            if (!sinceNanos.isEmpty()) {
+                Set<Integer> unanswered = new HashSet<>(rest);
+                asked.stream()
+                        .filter(partition -> !unanswered.contains(partition))
+                        .forEach(sinceNanos::remove);
+            }
+            return rest;
+        }));
         Map<Boolean, List<Integer>> bySilence =
                 partitions.stream().collect(Collectors.partitioningBy(sinceNanos::containsKey));
         List<Integer> silent = bySilence.getOrDefault(true, List.of());
         long startNanos = System.nanoTime();
         // A leader that says that it still cannot answer for a silent partition is not asked again.
         Set<Integer> stillSilent = ConcurrentHashMap.newKeySet();
-        LeaderRouter.Ask<Integer> once =
-                (nodeId, asked) -> noting.of(nodeId, asked).handle((rest, failure) -> {
-                    stillSilent.addAll(failure == null ? rest : asked);
-                    return List.of();
-                });
-        return router.ask(tableId, bySilence.getOrDefault(false, List.of()), Integer::intValue, patience, noting)
+        Round<Integer> once = noting.then((asked, answer) -> answer.handle((rest, failure) -> {
+            stillSilent.addAll(failure == null ? rest : asked);
+            return List.of();
+        }));
+        return router.askInRounds(
+                        tableId, bySilence.getOrDefault(false, List.of()), Integer::intValue, patience, noting)
                 .thenCombine(
-                        router.ask(tableId, silent, Integer::intValue, patience.atMostMillis(GRACE_MILLIS), once),
+                        router.askInRounds(
+                                tableId, silent, Integer::intValue, patience.atMostMillis(GRACE_MILLIS), once),
                         (fresh, unheard) -> {
                             fresh.forEach(partition -> sinceNanos.putIfAbsent(partition, startNanos));
                             return Stream.of(fresh, unheard, stillSilent)

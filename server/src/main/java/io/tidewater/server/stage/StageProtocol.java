@@ -1,78 +1,88 @@
 package io.tidewater.server.stage;
 
-import io.netty.buffer.ByteBuf;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.server.route.Round;
+import io.tidewater.spi.fanout.Codecs;
+import io.tidewater.spi.fanout.Fanout;
+import io.tidewater.spi.fanout.GroupMethod;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /** What nodes ask a partition's leader about its stages. */
 final class StageProtocol {
-    /** Positions in one table, as pairs of partition and position. */
-    record Marks(long tableId, long[] pairs) {
-        static Marks of(long tableId, List<Token.Mark> marks) {
-            long[] pairs = new long[2 * marks.size()];
-            for (int index = 0; index < marks.size(); index++) {
-                pairs[2 * index] = marks.get(index).partition();
-                pairs[2 * index + 1] = marks.get(index).position();
-            }
-            return new Marks(tableId, pairs);
-        }
+    /** What every leader is told of a wait. Its own part is the marks. */
+    record Await(long tableId, Stage stage, int timeoutMillis) {}
 
-        List<Token.Mark> toList() {
-            return IntStream.range(0, pairs.length / 2)
-                    .mapToObj(index -> new Token.Mark(tableId, (int) pairs[2 * index], pairs[2 * index + 1]))
-                    .toList();
-        }
+    /** What a leader must have replicated before it gives its part of a cut. */
+    record After(List<Token.Mark> marks, int timeoutMillis) {
+        /** With nothing to wait for, the questions of all queries are equal, and so can be shared. */
+        static final After NOTHING = new After(List.of(), 0);
     }
-
-    record Await(Marks marks, Stage stage, int timeoutMillis) {}
 
     /** The replicated positions that a leader can prove. */
     record Replicated(int[] partitions, long[] positions) {}
-
-    record OfTable(long tableId) {}
 
     /** One stage on one leader, in the order of {@link Figures#partitions}. */
     record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {}
 
     record Figures(int[] partitions, List<StageFigures> stages, long changeCount) {}
 
-    record Change(long tableId, long seenChangeCount, int timeoutMillis) {}
+    record Change(long tableId, int timeoutMillis) {}
 
-    /** Completes when a stage has passed the marks. */
-    static final Method<Await, Empty> AWAIT = Method.of(700, "wait", Method.Lane.CONTROL, Await.class, Empty.class);
+    private static final Codec<List<Token.Mark>> MARKS = Codecs.listOf(Codecs.of(
+            (mark, out) ->
+                    out.writeLong(mark.tableId()).writeInt(mark.partition()).writeLong(mark.position()),
+            in -> new Token.Mark(in.readLong(), in.readInt(), in.readLong())));
 
-    /** Like {@link #AWAIT}, and then gives all the replicated positions. Every query asks it of every leader. */
-    static final Method<Await, Replicated> CUT =
-            new Method<>(701, "cut", Method.Lane.CONTROL, Codec.of(Await.class), new Codec<>() {
-                @Override
-                public void encode(Replicated answer, ByteBuf out) {
-                    out.ensureWritable(12 * answer.partitions().length);
-                    for (int index = 0; index < answer.partitions().length; index++) {
-                        out.writeInt(answer.partitions()[index]).writeLong(answer.positions()[index]);
-                    }
-                }
-
-                @Override
-                public Replicated decode(ByteBuf in) {
-                    int count = in.readableBytes() / 12;
-                    Replicated answer = new Replicated(new int[count], new long[count]);
-                    for (int index = 0; index < count; index++) {
-                        answer.partitions()[index] = in.readInt();
-                        answer.positions()[index] = in.readLong();
-                    }
-                    return answer;
-                }
+    private static final Codec<After> AFTER =
+            Codecs.of((after, out) -> MARKS.encode(after.marks(), out.writeInt(after.timeoutMillis())), in -> {
+                int timeoutMillis = in.readInt();
+                return new After(MARKS.decode(in), timeoutMillis);
             });
 
-    static final Method<OfTable, Figures> FIGURES =
-            Method.of(702, "watermarks", Method.Lane.CONTROL, OfTable.class, Figures.class);
+    private static final Codec<Replicated> REPLICATED = Codecs.of(
+            (answer, out) -> {
+                out.ensureWritable(12 * answer.partitions().length);
+                for (int index = 0; index < answer.partitions().length; index++) {
+                    out.writeInt(answer.partitions()[index]).writeLong(answer.positions()[index]);
+                }
+            },
+            in -> {
+                int count = in.readableBytes() / 12;
+                Replicated answer = new Replicated(new int[count], new long[count]);
+                for (int index = 0; index < count; index++) {
+                    answer.partitions()[index] = in.readInt();
+                    answer.positions()[index] = in.readLong();
+                }
+                return answer;
+            });
 
-    /** Completes when any figure of the table may have changed since it was seen. */
-    static final Method<Change, Empty> CHANGE = Method.of(703, "watch", Method.Lane.CONTROL, Change.class, Empty.class);
+    /** Completes when a stage has passed the marks. */
+    static final GroupMethod<Await, List<Token.Mark>, Empty> AWAIT =
+            new GroupMethod<>(700, "wait", Method.Lane.CONTROL, Codec.of(Await.class), MARKS, Codecs.NOTHING, false);
+
+    /** Gives the replicated positions of the table with this ID. Every query asks it of every leader. */
+    static final GroupMethod<Long, After, Replicated> CUT =
+            new GroupMethod<>(701, "cut", Method.Lane.CONTROL, Codecs.LONG, AFTER, REPLICATED, true);
+
+    /** Gives every stage of the table with this ID. */
+    static final GroupMethod<Long, Empty, Figures> FIGURES = new GroupMethod<>(
+            702, "watermarks", Method.Lane.CONTROL, Codecs.LONG, Codecs.NOTHING, Codec.of(Figures.class), true);
+
+    /** Completes when any figure of the table may have changed since the leader gave this count of changes. */
+    static final GroupMethod<Change, Long, Empty> CHANGE = new GroupMethod<>(
+            703, "watch", Method.Lane.CONTROL, Codec.of(Change.class), Codecs.LONG, Codecs.NOTHING, false);
+
+    /** Asks the leaders of some marks to wait until a stage has passed them. */
+    static Round<Token.Mark> awaiting(Fanout fanout, long tableId, Supplier<Stage> stage, Deadline deadline) {
+        return marks -> Round.each(
+                fanout.ask(AWAIT, new Await(tableId, stage.get(), deadline.remainingMillis()), marks, deadline),
+                (_, passed) -> passed.thenApply(_ -> List.of()));
+    }
 
     private StageProtocol() {}
 }

@@ -5,13 +5,13 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
-import io.tidewater.core.wire.Empty;
 import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Round;
 import io.tidewater.server.route.Tables;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.fanout.Fanout;
 import io.tidewater.spi.node.NodeContext;
-import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
 public final class Stages implements Cuts {
-    private final Peers peers;
+    private final Fanout fanout;
     private final Cluster cluster;
     private final Tables tables;
     private final LeaderRouter router;
@@ -42,12 +42,12 @@ public final class Stages implements Cuts {
             LeaderRouter router,
             StageSources sources,
             ScheduledExecutorService timer) {
-        this.peers = node.peers();
+        this.fanout = node.peers().fanout();
         this.cluster = cluster;
         this.tables = tables;
         this.router = router;
         this.executor = timer;
-        this.chooser = new CutChooser(peers, router, sources.catalog());
+        this.chooser = new CutChooser(fanout, router, sources.catalog());
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources);
@@ -58,20 +58,22 @@ public final class Stages implements Cuts {
                         "stage_waiters",
                         "Callers waiting for a stage of a partition that this node leads",
                         waits::waiting);
-        peers.serve(StageProtocol.AWAIT, (request, _) -> await(waits, request));
-        peers.serve(
+        fanout.serve(
+                StageProtocol.AWAIT,
+                (wait, marks, _) ->
+                        waits.await(wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
+        fanout.serve(
                 StageProtocol.CUT,
-                (request, _) -> await(waits, request)
-                        .thenCompose(_ -> figures.replicated(request.marks().tableId())));
-        peers.serve(
+                (tableId, after, _) -> waits.await(
+                                tableId, after.marks(), Stage.REPLICATED, Deadline.afterMillis(after.timeoutMillis()))
+                        .thenCompose(_ -> figures.replicated(tableId)));
+        fanout.serve(
                 StageProtocol.FIGURES,
-                (request, _) -> figures.all(known(request.tableId()), waits.changeCount(request.tableId()), timer));
-        peers.serve(
+                (tableId, _, _) -> figures.all(known(tableId), waits.changeCount(tableId), timer));
+        fanout.serve(
                 StageProtocol.CHANGE,
-                (request, _) -> waits.awaitChange(
-                        known(request.tableId()).id(),
-                        request.seenChangeCount(),
-                        Deadline.afterMillis(request.timeoutMillis())));
+                (change, seenChangeCount, _) -> waits.awaitChange(
+                        known(change.tableId()).id(), seenChangeCount, Deadline.afterMillis(change.timeoutMillis())));
     }
 
     @Override
@@ -97,20 +99,16 @@ public final class Stages implements Cuts {
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
                 .thenCompose(table -> ProgressCollector.collect(
-                        peers, router, table, memoryOf(table), chooser.floorNow(table.definition()), deadline));
+                        fanout, router, table, memoryOf(table), chooser.floorNow(table.definition()), deadline));
     }
 
     /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */
     public CompletableFuture<Void> awaitChange(TableProgress seen, Deadline deadline) {
         CompletableFuture<Void> changed = new CompletableFuture<>();
-        seen.changeCounts()
-                .forEach((nodeId, count) -> peers.call(
-                                nodeId,
-                                StageProtocol.CHANGE,
-                                new StageProtocol.Change(
-                                        seen.table().definition().id(), count, deadline.remainingMillis()),
-                                deadline.remainingMillis())
-                        .whenComplete((_, _) -> changed.complete(null)));
+        var change = new StageProtocol.Change(seen.table().definition().id(), deadline.remainingMillis());
+        fanout.ask(StageProtocol.CHANGE, change, seen.changeCounts(), deadline)
+                .values()
+                .forEach(news -> news.whenComplete((_, _) -> changed.complete(null)));
         return changed.completeOnTimeout(null, deadline.remainingMillis(), TimeUnit.MILLISECONDS);
     }
 
@@ -158,14 +156,13 @@ public final class Stages implements Cuts {
     private CompletableFuture<Void> await(
             TableDefinition table, List<Token.Mark> marks, String stageName, Deadline deadline) {
         Stage stage = stageOf(table, stageName);
-        return router.ask(table.id(), marks, Token.Mark::partition, deadline, (nodeId, some) -> {
-                    // A view that is dropped meanwhile ends the wait.
-                    Stage current = stageOf(cluster.state().table(table.id()).definition(), stageName);
-                    var request = new StageProtocol.Await(
-                            StageProtocol.Marks.of(table.id(), some), current, deadline.remainingMillis());
-                    return peers.call(nodeId, StageProtocol.AWAIT, request, deadline.remainingMillis())
-                            .thenApply(_ -> List.of());
-                })
+        // A view that is dropped meanwhile ends the wait.
+        Round<Token.Mark> round = StageProtocol.awaiting(
+                fanout,
+                table.id(),
+                () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
+                deadline);
+        return router.askInRounds(table.id(), marks, Token.Mark::partition, deadline, round)
                 .thenAccept(missing -> {
                     if (!missing.isEmpty()) {
                         throw new TidewaterException(
@@ -194,14 +191,6 @@ public final class Stages implements Cuts {
                                         Stage.allOf(table).stream()
                                                 .map(Stage::name)
                                                 .collect(Collectors.joining(", ")))));
-    }
-
-    private static CompletableFuture<Empty> await(LeaderWaits waits, StageProtocol.Await request) {
-        return waits.await(
-                request.marks().tableId(),
-                request.marks().toList(),
-                request.stage(),
-                Deadline.afterMillis(request.timeoutMillis()));
     }
 
     /** The asking node may have heard of a table before this one, and will ask again. */

@@ -143,7 +143,10 @@ public final class Fanout {
                             .add(outgoing(call, relay == null ? MAX_RELAYS_TRIED : 1, answer));
                 }
             });
-            bundles.forEach(Link::send);
+            // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages to a relay.
+            boolean paced = parts.size() == 1
+                    && !grid.relaysFor(parts.keySet().iterator().next()).isEmpty();
+            bundles.forEach(paced ? (link, calls) -> link.enqueue(calls.getFirst()) : Link::send);
             links.watch();
         }
 

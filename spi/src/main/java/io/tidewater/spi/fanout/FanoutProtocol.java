@@ -1,9 +1,6 @@
 package io.tidewater.spi.fanout;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Method;
 import java.util.ArrayList;
@@ -44,11 +41,11 @@ final class FanoutProtocol {
                     out.writeShort(last.methodId())
                             .writeBoolean(last.shareable())
                             .writeInt(last.timeoutMillis());
-                    write(last.origin().getBytes(UTF_8), out);
-                    write(last.common(), out);
+                    Codecs.TEXT.encode(last.origin(), out);
+                    Codecs.BYTES.encode(last.common(), out);
                 }
-                write(call.target().getBytes(UTF_8), out);
-                write(call.part(), out);
+                Codecs.TEXT.encode(call.target(), out);
+                Codecs.BYTES.encode(call.part(), out);
             }
         }
 
@@ -58,7 +55,7 @@ final class FanoutProtocol {
             while (in.isReadable()) {
                 Question question =
                         in.readBoolean() ? readQuestion(in) : calls.getLast().question();
-                calls.add(new Call(question, new String(read(in), UTF_8), read(in)));
+                calls.add(new Call(question, Codecs.TEXT.decode(in), Codecs.BYTES.decode(in)));
             }
             return calls;
         }
@@ -70,7 +67,7 @@ final class FanoutProtocol {
             out.writeLong(reply.ticket());
             for (Answered one : reply.answers()) {
                 out.writeInt(one.index()).writeBoolean(one.answer().failed());
-                write(one.answer().bytes(), out);
+                Codecs.BYTES.encode(one.answer().bytes(), out);
             }
         }
 
@@ -79,13 +76,11 @@ final class FanoutProtocol {
             long ticket = in.readLong();
             List<Answered> answers = new ArrayList<>();
             while (in.isReadable()) {
-                answers.add(new Answered(in.readInt(), new Answer(in.readBoolean(), read(in))));
+                answers.add(new Answered(in.readInt(), new Answer(in.readBoolean(), Codecs.BYTES.decode(in))));
             }
             return new Reply(answers, ticket);
         }
     };
-
-    private static final Codec<Long> TICKET = Codec.of(Long.class);
 
     private FanoutProtocol() {}
 
@@ -94,21 +89,13 @@ final class FanoutProtocol {
     }
 
     static Method<Long, Reply> more(Method.Lane lane) {
-        return new Method<>(791, "a question", lane, TICKET, REPLY);
+        return new Method<>(791, "a question", lane, Codecs.LONG, REPLY);
     }
 
     private static Question readQuestion(ByteBuf in) {
         int methodId = in.readUnsignedShort();
         boolean shareable = in.readBoolean();
         int timeoutMillis = in.readInt();
-        return new Question(methodId, shareable, new String(read(in), UTF_8), timeoutMillis, read(in));
-    }
-
-    private static void write(byte[] bytes, ByteBuf out) {
-        out.writeInt(bytes.length).writeBytes(bytes);
-    }
-
-    private static byte[] read(ByteBuf in) {
-        return ByteBufUtil.getBytes(in.readSlice(in.readInt()));
+        return new Question(methodId, shareable, Codecs.TEXT.decode(in), timeoutMillis, Codecs.BYTES.decode(in));
     }
 }

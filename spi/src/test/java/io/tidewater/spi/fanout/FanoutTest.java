@@ -35,7 +35,7 @@ class FanoutTest {
     private static final GroupMethod<String, String, Long> CLOCK =
             new GroupMethod<>(901, "clock", Method.Lane.CONTROL, TEXT, TEXT, Codec.of(Long.class), true);
     private static final Method<Empty, Empty> FREEZE =
-            Method.of(902, "freeze", Method.Lane.LOG, Empty.class, Empty.class);
+            Method.of(902, "freeze", Method.Lane.BULK, Empty.class, Empty.class);
     private static final List<String> IDS = idsOf(40);
     private static final String ASKER = "n0";
 
