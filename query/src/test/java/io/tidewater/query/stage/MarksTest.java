@@ -25,7 +25,7 @@ class MarksTest {
             }
         });
         while (reader.isAlive() && reader.getState() != Thread.State.TIMED_WAITING) {
-            Thread.yield();
+            Thread.sleep(1);
         }
         marks.add(new long[] {4});
         marks.passOldest();
