@@ -13,6 +13,7 @@ import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.WaitRequest;
 import io.tidewater.core.wire.Method;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,11 @@ final class Nodes {
 
     private static final long LIVENESS_CHECK_MILLIS = 1_000;
     private static final long QUICK_ANSWER_MILLIS = 300;
+
+    /** Quick calls come many times a second. They go round a few nodes, or each would open a connection of its own. */
+    private static final int NODES_FOR_QUICK_CALLS = 4;
+
+    private static final int CALLS_BEFORE_MOVING_ON = 32;
 
     /** When a call may be made again. */
     enum Retry {
@@ -53,6 +59,8 @@ final class Nodes {
     private final CopyOnWriteArrayList<String> addresses;
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private final AtomicInteger quickTurn =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final Set<Call<?, ?>> unanswered = ConcurrentHashMap.newKeySet();
 
     Nodes(List<String> seeds, Links links, NodeHealth health, Duration timeout) {
@@ -72,7 +80,8 @@ final class Nodes {
     }
 
     void learn(List<String> others) {
-        addresses.addAllAbsent(others);
+        Set<String> known = new HashSet<>(addresses);
+        addresses.addAllAbsent(others.stream().filter(known::add).toList());
     }
 
     /** Calls with the client's timeout. */
@@ -118,10 +127,14 @@ final class Nodes {
         return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
     }
 
-    private String choose() {
+    private String choose(Retry retry) {
         int count = addresses.size();
+        int quick = retry == Retry.IMPATIENTLY ? quickTurn.getAndIncrement() : 0;
         for (int tried = 0; tried < count; tried++) {
-            String address = addresses.get(Math.floorMod(turn.getAndIncrement(), count));
+            int index = retry == Retry.IMPATIENTLY
+                    ? quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS + tried
+                    : turn.getAndIncrement();
+            String address = addresses.get(Math.floorMod(index, count));
             if (!health.isSuspect(address)) {
                 return address;
             }
@@ -146,7 +159,7 @@ final class Nodes {
         }
 
         void attempt() {
-            String address = choose();
+            String address = choose(retry);
             int millis = Math.max(1, deadline.remainingMillis());
             long patienceMillis = retry == Retry.IMPATIENTLY
                     ? Math.min(millis, QUICK_ANSWER_MILLIS * (failures + 1))

@@ -31,6 +31,7 @@ final class Router {
         this.route = route;
         this.nodes = nodes;
         this.health = health;
+        nodes.learn(route.addresses());
     }
 
     @Nullable
@@ -56,7 +57,7 @@ final class Router {
         if (!refreshing.compareAndSet(false, true)) {
             return;
         }
-        TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId());
+        TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId(), route.version());
         nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY)
                 .thenAccept(this::update)
                 .whenComplete(
@@ -65,6 +66,10 @@ final class Router {
 
     synchronized void update(TableRoute latest) {
         TableRoute earlier = route;
+        // A node that has not heard of a failover yet would send every producer back to the old leader.
+        if (latest.version() != 0 && latest.version() <= earlier.version()) {
+            return;
+        }
         route = latest;
         nodes.learn(latest.addresses());
         for (Follower follower : followers) {

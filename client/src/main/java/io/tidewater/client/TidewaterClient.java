@@ -49,7 +49,7 @@ public final class TidewaterClient implements AutoCloseable {
     }
 
     public Table table(String name) {
-        TableRoute.Request request = new TableRoute.Request(name, null);
+        TableRoute.Request request = new TableRoute.Request(name, null, 0);
         return new Table(
                 Blocking.await(nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY)), session);
     }

@@ -36,12 +36,15 @@ final class FakeCluster implements AutoCloseable {
 
     volatile Function<QueryRequest, QueryPage> queries;
     volatile Function<QueryPage.Next, QueryPage> pages;
+    volatile boolean firstNodeHearsNoNews;
+    final AtomicInteger misdirectedWrites = new AtomicInteger();
 
     private final Map<String, ModelPartition> producers = new ConcurrentHashMap<>();
     private final List<Network> networks = new ArrayList<>();
     private final List<String> addresses = new ArrayList<>();
     private final Semaphore resume = new Semaphore(0);
     private volatile int leader;
+    private long version = 1;
 
     FakeCluster() {
         for (int node = 0; node < 3; node++) {
@@ -78,6 +81,7 @@ final class FakeCluster implements AutoCloseable {
         producers.values().forEach(ModelPartition::failOver);
         replicationStalled = false;
         leader = node;
+        version++;
     }
 
     @Override
@@ -93,11 +97,7 @@ final class FakeCluster implements AutoCloseable {
             }
             return "client";
         });
-        serve(
-                dispatcher,
-                ClientProtocol.ROUTE,
-                request -> new TableRoute(
-                        ModelPartition.TABLE_ID, request.name(), ModelPartition.SCHEMA, addresses, new int[] {leader}));
+        serve(dispatcher, ClientProtocol.ROUTE, request -> route(node, request));
         serve(dispatcher, ClientProtocol.WRITE, request -> write(node, request));
         serve(
                 dispatcher,
@@ -119,9 +119,22 @@ final class FakeCluster implements AutoCloseable {
         return dispatcher;
     }
 
+    private synchronized TableRoute route(int node, TableRoute.Request request) {
+        boolean stale = node == 0 && firstNodeHearsNoNews;
+        TableRoute route = new TableRoute(
+                ModelPartition.TABLE_ID,
+                request.name(),
+                ModelPartition.SCHEMA,
+                addresses,
+                new int[] {stale ? 0 : leader},
+                stale ? 1 : version);
+        return route.version() > request.knownVersion() ? route : route.withoutLeaders();
+    }
+
     private synchronized WriteAck write(int node, WriteRequest request) {
         ModelPartition partition = of(request.producer());
         if (node != leader) {
+            misdirectedWrites.incrementAndGet();
             throw partition.refusal(ErrorCode.NOT_LEADER);
         }
         if (overloaded) {

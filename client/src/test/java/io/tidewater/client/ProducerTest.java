@@ -90,6 +90,24 @@ class ProducerTest {
     }
 
     @Test
+    void aNodeThatHasMissedAFailoverSendsNobodyBack() {
+        cluster.firstNodeHearsNoNews = true;
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer(OPTIONS);
+            cluster.elect(1);
+            producer.send(batchOf(0)).join();
+            cluster.misdirectedWrites.set(0);
+
+            for (long value = 1; value < 10; value++) {
+                client.table("t");
+                producer.send(batchOf(value)).join();
+            }
+
+            assertThat(cluster.misdirectedWrites).hasValue(0);
+        }
+    }
+
+    @Test
     void acceptedBatchesThatTheirLeaderLostAreSentAgain() {
         cluster.replicationStalled = true;
         try (TidewaterClient client = cluster.client().build()) {

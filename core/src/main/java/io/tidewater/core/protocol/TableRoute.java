@@ -9,8 +9,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param addresses native addresses of nodes
  * @param leaders for each partition an index into {@code addresses}, or -1 while it has no leader
+ * @param version rises with every change in the cluster; a node of release 0.1 gives 0
  */
-public record TableRoute(long tableId, String name, Schema schema, List<String> addresses, int[] leaders) {
-    /** Asks by name. With a table ID, that table is meant and a namesake is not. */
-    public record Request(String name, @Nullable Long tableId) {}
+public record TableRoute(
+        long tableId, String name, Schema schema, List<String> addresses, int[] leaders, long version) {
+    /**
+     * Asks by name. With a table ID, that table is meant and a namesake is not.
+     *
+     * @param knownVersion of the route that the caller has, or 0. A node that knows no later one answers without leaders
+     */
+    public record Request(String name, @Nullable Long tableId, long knownVersion) {}
+
+    public TableRoute withoutLeaders() {
+        return new TableRoute(tableId, name, schema, List.of(), new int[0], version);
+    }
 }

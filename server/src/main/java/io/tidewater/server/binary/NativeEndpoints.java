@@ -15,13 +15,8 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.stage.Stages;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.SocketPeers;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */
@@ -31,6 +26,7 @@ public final class NativeEndpoints {
     private final Services services;
     private final Dispatcher<SocketPeers.Caller> dispatcher;
     private final Cursors cursors = new Cursors();
+    private final Routes routes = new Routes();
 
     public NativeEndpoints(Services services, NodeReports reports, Dispatcher<SocketPeers.Caller> dispatcher) {
         this.services = services;
@@ -100,23 +96,8 @@ public final class NativeEndpoints {
                 .byNameOrId(request.name(), request.tableId(), Deadline.afterMillis(ROUTE_TIMEOUT_MILLIS))
                 .thenApply(table -> {
                     Stages.requireAnyRight(caller.access(), table.definition());
-                    Map<String, Integer> indexes = new HashMap<>();
-                    List<String> addresses = new ArrayList<>();
-                    for (Member member : services.cluster().state().members().values()) {
-                        if (member.state() != Member.State.GONE) {
-                            indexes.put(member.id(), addresses.size());
-                            addresses.add(member.nativeAddress());
-                        }
-                    }
-                    int[] leaders = table.assignments().stream()
-                            .mapToInt(assignment -> indexes.getOrDefault(assignment.leader(), -1))
-                            .toArray();
-                    return new TableRoute(
-                            table.definition().id(),
-                            table.definition().name(),
-                            table.definition().schema(),
-                            addresses,
-                            leaders);
+                    return routes.of(
+                            services.cluster().state(), table.definition().id(), request.knownVersion());
                 });
     }
 }
