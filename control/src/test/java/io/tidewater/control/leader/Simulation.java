@@ -51,6 +51,10 @@ final class Simulation {
         final Set<String> cutFrom = new HashSet<>();
         Condition condition = Condition.RUNNING;
         boolean caughtUp = true;
+
+        /** Its answers take up to this much longer, as on a machine that is short of CPU. */
+        long maxDelayMillis;
+
         final Feed feed = new Feed(ControlState.EMPTY);
         long receivedBytes;
 
@@ -293,7 +297,8 @@ final class Simulation {
             node.receivedBytes += sizeOf(news);
             bytes += Records.toBytes(report).length;
             messages++;
-            after(random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
+            long delayMillis = node.maxDelayMillis == 0 ? 0 : random.nextLong(node.maxDelayMillis);
+            after(delayMillis + random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
         }
 
         private static long sizeOf(List<byte[]> news) {

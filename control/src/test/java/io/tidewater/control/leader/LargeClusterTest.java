@@ -1,0 +1,137 @@
+package io.tidewater.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.control.Tables;
+import io.tidewater.control.state.Change;
+import io.tidewater.control.state.Command;
+import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What goes wrong only with many nodes: overload that spreads, news that grows, and placement that drifts. */
+class LargeClusterTest {
+    @Test
+    void nodesThatGetSlowerAreNotFailedOverAndAPauseIsFoundAsSoonAsEverAfterwards() {
+        Simulation cluster = withTable(80, 2_000);
+        long changes = cluster.changes();
+
+        for (long delayMillis : new long[] {900, 2_000, 4_000}) {
+            cluster.nodes.values().forEach(node -> node.maxDelayMillis = delayMillis);
+            cluster.run(delayMillis * 5);
+        }
+        cluster.nodes.values().forEach(node -> node.maxDelayMillis = 0);
+        cluster.run(90_000);
+
+        assertThat(cluster.changes()).isEqualTo(changes);
+        assertThat(pauseUntilDown(cluster, "n7")).isLessThan(1_350);
+    }
+
+    @Test
+    void oneSlowNodeEarnsNoTimeForOthersAndPausesEarnNone() {
+        Simulation cluster = withTable(12, 100);
+        cluster.nodes.get("n3").maxDelayMillis = 950;
+
+        for (int round = 0; round < 4; round++) {
+            cluster.run(10_000);
+            assertThat(pauseUntilDown(cluster, "n7")).isLessThan(1_350);
+            cluster.run(4_000);
+            cluster.nodes.get("n7").condition = Simulation.Condition.RUNNING;
+        }
+    }
+
+    @Test
+    void aLogThatStandsStillForAMomentKeepsItsPartitionsAndOneThatIsCutOffDoesNot() {
+        Simulation cluster = withTable(3, 30);
+        long changes = cluster.changes();
+        List.of("n1", "n2").forEach(id -> cluster.nodes.get(id).cutFrom.add("n0"));
+
+        cluster.run(2_000);
+        assertThat(cluster.changes()).isEqualTo(changes);
+
+        cluster.nodes.get("n0").cutFrom.addAll(List.of("n1", "n2"));
+        cluster.run(700);
+        assertThat(Tables.leaderCounts(cluster.state().cluster())).containsOnlyKeys("n1", "n2");
+    }
+
+    @Test
+    void nobodySendsLargeNewsToEveryNode() {
+        Simulation cluster = withTable(1_000, 2_000);
+        long wholeBytes = Change.whole(cluster.state()).encode().length;
+
+        assertThat(cluster.nodes.values())
+                .allMatch(node -> node.link.state().version() == cluster.state().version())
+                .allMatch(node -> node.servedBytes < 10 * wholeBytes);
+        assertThat(cluster.bytes).isLessThan(1_000 * wholeBytes / 4);
+    }
+
+    @ParameterizedTest(name = "{1} of {0} nodes")
+    @CsvSource({"300, 100", "1000, 10"})
+    void manyNodesOfOneZoneMayDieAtOnce(int size, int deaths) {
+        Simulation cluster = withTable(size, 2_000);
+        long changes = cluster.changes();
+
+        IntStream.range(0, deaths).forEach(i -> cluster.kill("n" + (3 * i + 1)));
+
+        assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
+        assertThat(cluster.changes() - changes).isLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(ints = {1, 2, 3})
+    void replicasAreEvenInWhateverOrderNodesComeAndGo(int seed) {
+        Simulation cluster = withTable(12, 240);
+        List<Integer> arrivals = new ArrayList<>(IntStream.range(12, 24).boxed().toList());
+        Collections.shuffle(arrivals, new Random(seed));
+        for (int i : arrivals) {
+            cluster.start("n" + i, "z" + i % 3);
+            cluster.run(1_500);
+        }
+        cluster.settle();
+        assertThat(replicasOnEachNode(cluster).getMin()).isEqualTo(30);
+        assertThat(replicasOnEachNode(cluster).getMax()).isEqualTo(30);
+
+        IntStream.range(0, 3)
+                .forEach(zone -> cluster.request(new Command.Drain("n" + (3 * (seed + 2 * zone) + zone), true)));
+        cluster.settle();
+        assertThat(replicasOnEachNode(cluster).getMin()).isGreaterThanOrEqualTo(33);
+        assertThat(replicasOnEachNode(cluster).getMax()).isLessThanOrEqualTo(36);
+    }
+
+    private static Simulation withTable(int size, int partitions) {
+        Simulation cluster = new Simulation(size, size, 3);
+        assertThat(cluster.request(new Command.CreateTable(Tables.table(1, "t", partitions)))
+                        .refusal())
+                .isNull();
+        cluster.settle();
+        return cluster;
+    }
+
+    private static long pauseUntilDown(Simulation cluster, String nodeId) {
+        cluster.nodes.get(nodeId).condition = Simulation.Condition.PAUSED;
+        return cluster.runUntil(
+                "it is down",
+                10_000,
+                () -> cluster.state().members().get(nodeId).state() == Member.State.DOWN);
+    }
+
+    private static LongSummaryStatistics replicasOnEachNode(Simulation cluster) {
+        return cluster
+                .assignments()
+                .flatMap(assignment -> assignment.replicas().stream())
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values()
+                .stream()
+                .collect(Collectors.summarizingLong(Long::longValue));
+    }
+}
