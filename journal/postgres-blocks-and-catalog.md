@@ -11,8 +11,13 @@ psycopg, and JDBC whenever it streams a result, send `BEGIN` unasked. So refusin
 |---|---|
 | Write at once, and let `ROLLBACK` succeed | The rows stay. It is a lie |
 | Write at once, and fail `ROLLBACK` | Drivers roll back in clean-up code that swallows errors, and others have seen the rows by then |
-| Hold the rows until `COMMIT` | Atomic only for one table and 32 MiB, and the block could not read its own rows. It would work in a trial and fail later |
-| **Refuse with 25006, and say "autocommit"** | Chosen. It fails the first time, before anything is written |
+| Refuse with 25006, and say "autocommit" | Built first. It is honest, but psycopg's first example then fails, and an `executemany` pays a round of replication for each row |
+| **Hold the rows until `COMMIT`** | Chosen. Atomic only for one table and 32 MiB, and the block cannot read its own rows |
+
+We had rejected holding because it "would work in a trial and fail later". That is true only of the size. A second table, or a
+read of the written one, fails the first time, and in every case before anything is written. Appends cannot conflict, so reading
+at one cut and writing at the end is snapshot isolation. It is not serializable, since two blocks can each miss the other's
+rows, so a block that asks for that level may read or write but not both.
 
 For reads, pinning each table when it is first named is cheapest, but a block could then see a later write to one table
 without an earlier write to another. So the first read chooses a cut of every readable table. That costs a round of

@@ -85,7 +85,7 @@ def test_types_that_are_not_stored_arrive_as_their_nearest(connection: psycopg.C
     )
 
 
-def test_the_default_block_reads_at_one_cut_and_refuses_writes(
+def test_the_default_block_reads_at_one_cut_and_writes_at_commit(
     cluster: Cluster, connection: psycopg.Connection, table: str
 ) -> None:
     connection.execute(f"CREATE TABLE {table} (n INTEGER); INSERT INTO {table} SELECT * FROM range(250)")
@@ -96,10 +96,38 @@ def test_the_default_block_reads_at_one_cut_and_refuses_writes(
             cursor.scroll(5)
             assert [n for (n,) in cursor] == list(range(15, 250))
         assert reader.execute(f"SELECT count(*) FROM {table}").fetchone() == (250,)
-        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction, match="autocommit"):
-            reader.execute(f"INSERT INTO {table} VALUES (-1)")
+        reader.execute(f"INSERT INTO {table} VALUES (-1)")
         reader.rollback()
         assert reader.execute(f"SELECT count(*) FROM {table}").fetchone() == (251,)
+        reader.cursor().executemany(f"INSERT INTO {table} VALUES (%s)", [[n] for n in range(100)])
+        with reader.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            copy.write_row([7])
+        assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (251,)
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (352,)
+
+
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_a_list_is_a_parameter(connection: psycopg.Connection, table: str, placeholder: str) -> None:
+    connection.execute(f"CREATE TABLE {table} (n BIGINT, s TEXT, d DECIMAL(9, 4), t TIMESTAMP, b BLOB)")
+    texts = ["a,b", " it's \\ ", '"{q}"', "NULL", "", "[x]", "é\n"]
+    rows = [
+        (n, text, Decimal(n) / 10_000, dt.datetime(2027, 1, 5, n), bytes([n, 92, 39]))
+        for n, text in enumerate(texts * 2)
+    ]
+    connection.cursor().executemany(f"INSERT INTO {table} VALUES (%s, %s, %s, %s, %s)", rows)
+    for index, column in enumerate("nsdtb"):
+        for wanted in ([row[index] for row in rows[:7]] + [None], [rows[3][index]], []):
+            found = connection.execute(
+                f"SELECT n FROM {table} WHERE {column} = ANY({placeholder}) ORDER BY n", [wanted]
+            )
+            assert found.fetchall() == [(row[0],) for row in rows if row[index] in wanted], wanted
+    others = f"SELECT count(*), len({placeholder}) FROM {table} WHERE n <> ALL({placeholder}) AND NOT n >= ALL({placeholder})"
+    assert connection.execute(others, [[1, 2, 3], [0, 1], [5, 2]]).fetchone() == (3, 3)
+    assert connection.execute(
+        f"SELECT count(*) FROM {table} WHERE n != ALL({placeholder})", [[0, None]]
+    ).fetchone() == (0,)
+    with pytest.raises(psycopg.DataError, match="one dimension"):
+        connection.execute(f"SELECT n FROM {table} WHERE n = ANY({placeholder})", [[[1], [2]]])
 
 
 def test_a_token_travels_as_a_parameter_or_an_option(

@@ -177,7 +177,7 @@ class PostgresJdbcTest {
     }
 
     @Test
-    void aBlockReadsEveryTableAtTheCutOfItsFirstReadAndWritesNothing() throws SQLException {
+    void aBlockReadsEveryTableAtTheCutOfItsFirstRead() throws SQLException {
         run("CREATE TABLE early (n INTEGER); CREATE TABLE later (n INTEGER)");
         run("CREATE MATERIALIZED VIEW later_count AS SELECT n, count(*) AS c FROM later GROUP BY 1");
         run("INSERT INTO early VALUES (1); INSERT INTO later VALUES (1)");
@@ -190,11 +190,55 @@ class PostgresJdbcTest {
         assertThat(stateOf(() -> run("SELECT * FROM newer"))).isEqualTo("40001");
         connection.rollback(savepoint);
         run("SET tidewater.level = durable");
-        assertThat(stateOf(() -> run("INSERT INTO early VALUES (3)"))).isEqualTo("25006");
+        run("INSERT INTO early VALUES (3)");
+        assertThat(stateOf(() -> run("DROP TABLE early"))).isEqualTo("25001");
         assertThat(stateOf(() -> run("SELECT 1"))).isEqualTo("25P02");
         connection.rollback();
         assertThat(run("SHOW tidewater.level")).containsExactly("replicated");
         assertThat(run("SELECT count(*) FROM early")).containsExactly("2");
+    }
+
+    @Test
+    void aBlocksWritesAppearTogetherAtCommitAndNeverAfterARollback() throws SQLException {
+        run("CREATE TABLE held (n INTEGER NOT NULL, note TEXT); CREATE TABLE feed (n INTEGER)");
+        run("INSERT INTO feed VALUES (10)");
+        connection.setAutoCommit(false);
+        run("INSERT INTO held VALUES (0, 'dropped')");
+        connection.rollback();
+        run("INSERT INTO held (n) VALUES (1)");
+        assertThat(run("SELECT n FROM feed")).containsExactly("10");
+        run(other, "INSERT INTO feed VALUES (20)");
+        run("INSERT INTO held SELECT n, 'at the cut' FROM feed");
+        var savepoint = connection.setSavepoint();
+        for (var refused : Map.of(
+                        "INSERT INTO feed VALUES (1)", "0A000",
+                        "SELECT count(*) FROM held", "0A000",
+                        "INSERT INTO held (note) VALUES ('no n')", "23502")
+                .entrySet()) {
+            run("INSERT INTO held VALUES (-1, 'undone')");
+            assertThat(stateOf(() -> run(refused.getKey()))).isEqualTo(refused.getValue());
+            connection.rollback(savepoint);
+        }
+        assertThat(run(other, "SELECT * FROM held")).isEmpty();
+        connection.commit();
+        assertThat(run("SELECT n, note, _position - min(_position) OVER () FROM held ORDER BY n"))
+                .containsExactly("1|null|0", "10|at the cut|1");
+    }
+
+    @Test
+    void aBlockKeepsItsModesAndEndsEvenIfItsCommitFails() throws SQLException {
+        run("CREATE TABLE modes (n INTEGER)");
+        assertThat(stateOf(() -> run("BEGIN READ ONLY; INSERT INTO modes VALUES (1)")))
+                .isEqualTo("25006");
+        run("ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+        assertThat(stateOf(() -> run("BEGIN; SELECT * FROM modes; INSERT INTO modes VALUES (1)")))
+                .isEqualTo("0A000");
+        run("COMMIT; BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM modes");
+        run("SET tidewater.level = durable; INSERT INTO modes VALUES (1)");
+        run(other, "DROP TABLE modes");
+        assertThat(stateOf(() -> run("COMMIT"))).isEqualTo("42P01");
+        assertThat(run("SHOW tidewater.level")).containsExactly("replicated");
+        assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
     }
 
     @Test

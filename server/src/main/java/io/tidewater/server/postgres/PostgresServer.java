@@ -201,7 +201,7 @@ public final class PostgresServer implements AutoCloseable {
         }
         // Its first half is shown as a process ID, which is positive.
         long cancelKey = random.nextLong() >>> 1;
-        try (Session session = new Session(services, login.access(), login.settings(), statementMillis)) {
+        try (Session session = new Session(services, login.access(), login.settings(), statementMillis, memory)) {
             byCancelKey.put(cancelKey, session);
             out.send('K', body -> body.writeLong(cancelKey));
             new Conversation(session, in, out, memory).run();

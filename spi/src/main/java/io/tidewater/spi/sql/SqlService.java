@@ -1,7 +1,9 @@
 package io.tidewater.spi.sql;
 
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,12 +12,18 @@ public interface SqlService {
     /** The types of a statement's parameters and result. */
     record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
 
+    /** What an INSERT would write. */
+    record Insertion(TableDefinition table, ColumnBatch rows) {}
+
     default QueryResult execute(QueryRequest request, Access access) {
         return execute(request, access, new CompletableFuture<>());
     }
 
     /** The statement is cancelled when {@code cancel} completes, even while this call still blocks. */
     QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel);
+
+    /** Computes an INSERT's rows, and leaves it to the caller to write them. */
+    Insertion evaluate(QueryRequest insert, Access access, CompletableFuture<?> cancel);
 
     /** Finds a statement's types without running it. */
     Description describe(String sql, Access access);

@@ -27,6 +27,7 @@ import io.tidewater.spi.sql.SystemTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Runs each kind of statement, with this node as its coordinator. */
@@ -74,10 +75,27 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     @Override
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+        return asQuery(request, access, cancel, query -> run(parse(request.sql()), query));
+    }
+
+    @Override
+    public Insertion evaluate(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+        return asQuery(request, access, cancel, query -> {
+            if (!(parse(request.sql()) instanceof Command.Insert insert)) {
+                throw SqlErrors.invalid("Expected an INSERT");
+            }
+            Inserts.Rows rows = inserts.evaluate(insert, query);
+            query.end(null);
+            return new Insertion(rows.table(), rows.batch());
+        });
+    }
+
+    private <T> T asQuery(
+            QueryRequest request, Access access, CompletableFuture<?> cancel, Function<RunningQuery, T> work) {
         RunningQuery query = log.begin(request, access);
         cancel.thenRun(() -> query.end(RunningQuery.cancelled()));
         try {
-            return run(parse(request.sql()), query);
+            return work.apply(query);
         } catch (RuntimeException | StackOverflowError e) {
             TidewaterException failure = toError(e, request.sql());
             query.end(failure);

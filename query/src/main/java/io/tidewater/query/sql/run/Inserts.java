@@ -46,7 +46,7 @@ import java.util.stream.Collectors;
  */
 final class Inserts {
     /** What to write, and the cut at which it was read. */
-    private record Rows(ColumnBatch batch, Token cut, List<Laggard> behind) {}
+    record Rows(TableDefinition table, ColumnBatch batch, Token cut, List<Laggard> behind) {}
 
     private final Names names;
     private final Parser parser;
@@ -62,24 +62,26 @@ final class Inserts {
 
     /** The head has no acknowledgment if there were no rows to write. */
     QueryPage.Head run(Command.Insert insert, RunningQuery query) {
-        TableDefinition table;
-        Rows rows;
+        Rows rows = evaluate(insert, query);
+        WriteAck ack = rows.batch().rowCount() == 0 ? null : write(rows.table(), rows.batch(), query);
+        query.addRows(rows.batch().rowCount());
+        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
+    }
+
+    Rows evaluate(Command.Insert insert, RunningQuery query) {
         try {
-            table = target(insert, query.access(), query.deadline());
+            TableDefinition table = target(insert, query.access(), query.deadline());
             query.addTables(List.of(table));
             List<Column> columns = columns(insert, table);
-            rows = PlainValues.read(
+            return PlainValues.read(
                             query.sql().substring(insert.start()),
                             columns,
                             query.request().params())
-                    .map(batch -> new Rows(batch, Token.of(List.of()), List.of()))
-                    .orElseGet(() -> compute(insert, columns, query));
+                    .map(batch -> new Rows(table, batch, Token.of(List.of()), List.of()))
+                    .orElseGet(() -> compute(insert, table, columns, query));
         } catch (TidewaterException e) {
             throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
         }
-        WriteAck ack = rows.batch().rowCount() == 0 ? null : write(table, rows.batch(), query);
-        query.addRows(rows.batch().rowCount());
-        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
     }
 
     List<ResultColumn> describeParameters(Command.Insert insert, String sql, Access access, Deadline deadline) {
@@ -95,7 +97,7 @@ final class Inserts {
         return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
     }
 
-    private Rows compute(Command.Insert insert, List<Column> columns, RunningQuery query) {
+    private Rows compute(Command.Insert insert, TableDefinition table, List<Column> columns, RunningQuery query) {
         Query source = parser.parse(query.sql(), insert.start(), query.deadline());
         Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
         Selects.Planned planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
@@ -104,6 +106,7 @@ final class Inserts {
         }
         BatchStream pairs = planned.startWithin(sql -> values.isPresent() ? sql : converting(sql, columns));
         return new Rows(
+                table,
                 collect(pairs, columns),
                 planned.snapshot().token(),
                 planned.snapshot().behind());

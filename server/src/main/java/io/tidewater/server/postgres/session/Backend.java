@@ -15,6 +15,7 @@ import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.wire.Errors;
+import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
@@ -26,6 +27,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -62,49 +64,38 @@ final class Backend {
 
     SqlService.Description describe(Statement.Sql sql, List<Integer> declaredOids, boolean isRead) {
         Access access = session.access();
-        String text = isRead ? dialect.query(sql.text(), declaredOids) : dialect.change(sql.text());
-        return explaining(sql, () -> services.sql().describe(text, access));
+        Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
+        String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat.sql());
+        return flat.rollUp(explaining(sql, () -> services.sql().describe(text, access)));
     }
 
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        String text = dialect.query(sql.text(), declaredOids);
-        Block block = session.block();
-        List<Token> at = session.variables().at();
-        boolean atBlocksCut = block != null && at.isEmpty();
-        if (block != null && atBlocksCut) {
-            at = List.of(cutFor(block, tablesNamedIn(text), deadline));
-        } else if (at.isEmpty()) {
-            awaitOwnWrites(text, deadline);
-        }
-        QueryResult result;
-        try {
-            result = execute(text, parameters, at, deadline, cancel);
-        } catch (TidewaterException e) {
-            throw atBlocksCut
-                            && e.code() == ErrorCode.INVALID_TOKEN
-                            && session.variables().after().isEmpty()
-                    ? Block.outsideCut(e)
-                    : explain(e, sql);
-        }
+        Unrolled flat = Unrolled.of(sql.text(), declaredOids, parameters);
+        String text = dialect.query(flat.sql(), flat.declaredOids());
+        QueryResult result = atCut(sql, text, deadline, at -> execute(text, flat.values(), at, deadline, cancel));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
     /** Returns the command tag. */
-    String change(Statement.Change change, List<@Nullable Object> parameters) {
+    String change(Statement.Change change, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         boolean writes = !change.keyword().equals("cancel");
         if (writes) {
             session.requireWritable(change.keyword().toUpperCase(Locale.ROOT));
         }
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        String text = dialect.change(change.sql().text());
+        Unrolled flat = Unrolled.of(change.sql().text(), declaredOids, parameters);
+        String text = dialect.change(flat.sql());
+        if (writes && session.block() != null) {
+            return insertInBlock(change, text, flat.values(), deadline, cancel);
+        }
         List<Token> at = session.variables().at();
         if (change.keyword().equals("insert") && at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }
-        try (QueryResult result = execute(text, parameters, at, deadline, cancel)) {
+        try (QueryResult result = execute(text, flat.values(), at, deadline, cancel)) {
             WriteAck ack = result.head().write();
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
@@ -128,9 +119,12 @@ final class Backend {
         return table;
     }
 
-    /** It cannot be cancelled, since only the answer says whether the rows are there. */
+    /** A block only holds the rows. A write cannot be cancelled, since only the answer says whether the rows are there. */
     void write(TableDefinition table, ColumnBatch batch) {
         session.access().require(Access.Right.WRITE, table);
+        if (session.hold(table, batch)) {
+            return;
+        }
         Deadline deadline = deadline();
         try {
             WriteAck ack = withGrace(deadline)
@@ -146,22 +140,69 @@ final class Backend {
         }
     }
 
+    private String insertInBlock(
+            Statement.Change change,
+            String text,
+            List<@Nullable Object> parameters,
+            Deadline deadline,
+            CompletableFuture<Void> cancel) {
+        if (!change.keyword().equals("insert")) {
+            throw SqlState.ACTIVE_TRANSACTION.error(
+                    "%s cannot run inside a transaction block, since it cannot be rolled back; turn autocommit on"
+                            .formatted(change.keyword().toUpperCase(Locale.ROOT)));
+        }
+        SqlService.Insertion insertion = atCut(
+                change.sql(),
+                text,
+                deadline,
+                at -> services.sql().evaluate(request(text, parameters, at, deadline), session.access(), cancel));
+        if (insertion.rows().rowCount() > 0) {
+            write(insertion.table(), insertion.rows());
+        }
+        return "INSERT 0 " + insertion.rows().rowCount();
+    }
+
+    /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */
+    private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, Function<List<Token>, T> work) {
+        Block block = session.block();
+        List<Token> at = session.variables().at();
+        boolean atBlocksCut = block != null && at.isEmpty();
+        if (block != null && atBlocksCut) {
+            at = List.of(cutFor(block, tablesNamedIn(text), deadline));
+        } else if (at.isEmpty()) {
+            awaitOwnWrites(text, deadline);
+        }
+        try {
+            return work.apply(at);
+        } catch (TidewaterException e) {
+            throw atBlocksCut
+                            && e.code() == ErrorCode.INVALID_TOKEN
+                            && session.variables().after().isEmpty()
+                    ? Block.outsideCut(e)
+                    : explain(e, sql);
+        }
+    }
+
+    private QueryRequest request(String sql, List<@Nullable Object> parameters, List<Token> at, Deadline deadline) {
+        Variables variables = session.variables();
+        return new QueryRequest(
+                sql, parameters, variables.after(), at, false, variables.level(), deadline.remainingMillis());
+    }
+
     private QueryResult execute(
             String sql,
             List<@Nullable Object> parameters,
             List<Token> at,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
-        Variables variables = session.variables();
-        QueryRequest request = new QueryRequest(
-                sql, parameters, variables.after(), at, false, variables.level(), deadline.remainingMillis());
-        QueryResult result = services.sql().execute(request, session.access(), cancel);
+        QueryResult result = services.sql().execute(request(sql, parameters, at, deadline), session.access(), cancel);
         QueryPage.Head head = result.head();
         lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
         return result;
     }
 
     private Token cutFor(Block block, List<TableDefinition> named, Deadline deadline) {
+        block.requireReadable(named, session.variables());
         if (!block.hasCut() && !named.isEmpty()) {
             awaitOwnWrites(_ -> true, deadline);
             block.chooseCut(

@@ -4,6 +4,8 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
@@ -12,19 +14,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** A transaction block. It writes nothing, and reads every table at the cut that its first read chose. */
+/** A transaction block. It reads every table at the cut that its first read chose, and holds its writes until it commits. */
 final class Block {
     /** How long the first read waits for tables that it does not name. */
     private static final long OTHER_TABLES_MILLIS = 2_000;
 
     private static final int MAX_SAVEPOINTS = 1_000;
 
-    /** The settings at some point: those in force, and those that outlast the block, which lack any SET LOCAL. */
-    record Savepoint(String name, Variables current, Variables lasting) {}
+    /** Of the settings, {@code lasting} are those that outlast the block, which lack any SET LOCAL. */
+    record Savepoint(String name, Variables current, Variables lasting, int rowCount) {}
 
     final Variables before;
     Variables lasting;
@@ -33,6 +37,7 @@ final class Block {
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
     private boolean hasCut;
+    private @Nullable HeldRows held;
 
     Block(Variables before) {
         this.before = before;
@@ -84,11 +89,51 @@ final class Block {
                 .withDetail(String.valueOf(cause.getMessage()));
     }
 
+    Optional<HeldRows> held() {
+        return Optional.ofNullable(held);
+    }
+
+    void hold(TableDefinition table, ColumnBatch batch, Variables modes, Allowance memory) {
+        requireSerial(modes, hasCut);
+        held = held == null ? new HeldRows(table, memory.another()) : held;
+        held.add(table, batch);
+    }
+
+    /** Refuses a read that would miss the block's own rows. */
+    void requireReadable(List<TableDefinition> tables, Variables modes) {
+        if (held == null) {
+            return;
+        }
+        requireSerial(modes, !tables.isEmpty());
+        TableDefinition written = held.table();
+        if (tables.stream().anyMatch(table -> table.id() == written.id())) {
+            throw SqlState.NOT_SUPPORTED.error(
+                    "A block cannot read %s after writing to it, since its rows are written at COMMIT; commit first, or turn autocommit on"
+                            .formatted(written.name()));
+        }
+    }
+
+    void keepFirstRows(int count) {
+        if (held != null && count == 0) {
+            held.close();
+            held = null;
+        } else if (held != null) {
+            held.keepFirst(count);
+        }
+    }
+
+    /** Nothing checks at COMMIT whether the rows that a block has read are still all there are. */
+    private static void requireSerial(Variables modes, boolean readsAndWrites) {
+        if (readsAndWrites && modes.isSerializable()) {
+            throw SqlState.NOT_SUPPORTED.error("A SERIALIZABLE block can read or write, but not both");
+        }
+    }
+
     void save(String name, Variables current) {
         if (savepoints.size() == MAX_SAVEPOINTS) {
             throw SqlState.LIMIT_EXCEEDED.error("A block can have %d savepoints".formatted(MAX_SAVEPOINTS));
         }
-        savepoints.add(new Savepoint(name, current, lasting));
+        savepoints.add(new Savepoint(name, current, lasting, held == null ? 0 : held.count()));
     }
 
     /** Forgets the savepoint and all later ones, and returns it. */

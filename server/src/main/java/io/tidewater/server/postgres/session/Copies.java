@@ -82,8 +82,7 @@ final class Copies {
                     }
                     default -> throw SqlState.PROTOCOL_VIOLATION.error("Expected the data of a COPY");
                 }
-                // Columns grow by doubling, and are copied once more into the batch.
-                held.resize(3 * rows.sizeBytes());
+                held.resizeForColumns(rows.sizeBytes());
             }
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();

@@ -6,7 +6,6 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Statement;
 import io.tidewater.server.postgres.types.Parameters;
-import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.types.RowEncoder;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.MessageReader;
@@ -16,6 +15,7 @@ import io.tidewater.spi.sql.SqlService;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -100,7 +100,7 @@ public final class Runner {
                         0, Math.max(declared.size(), found.parameters().size()))
                 .mapToObj(index -> prepared.declaredOid(index) == Parameters.UNSPECIFIED
                                 && index < found.parameters().size()
-                        ? PostgresType.of(found.parameters().get(index)).oid()
+                        ? Parameters.oidOf(found.parameters().get(index))
                         : prepared.declaredOid(index))
                 .toList();
         return found;
@@ -163,7 +163,7 @@ public final class Runner {
     private String perform(Portal portal) throws IOException {
         Statement statement = portal.prepared.statement;
         return switch (statement) {
-            case Statement.Change change -> backend.change(change, portal.parameters);
+            case Statement.Change change -> backend.change(change, portal.prepared.declaredOids, portal.parameters);
             case Statement.CopyIn copy -> "COPY " + copies.receive(copy);
             case Statement.CopyOut copy -> "COPY " + copies.send(copy, portal);
             case Statement.Assign assign -> {
@@ -196,12 +196,18 @@ public final class Runner {
 
     private String steerBlock(Statement statement) {
         return switch (statement) {
-            case Statement.Begin(String tag) -> {
+            case Statement.Begin(String tag, Map<String, String> modes) -> {
                 if (session.block() != null) {
                     out.warning(SqlState.ACTIVE_TRANSACTION.error("there is already a transaction in progress"));
                 }
                 session.begin();
+                modes.forEach((name, value) -> session.assign(name, value, true));
                 yield tag;
+            }
+            case Statement.SetModes(Map<String, String> modes, boolean forSession) -> {
+                modes.forEach((name, value) ->
+                        session.assign(forSession ? Variables.DEFAULT + name : name, value, !forSession));
+                yield "SET";
             }
             case Statement.End(boolean commit) -> {
                 if (session.block() == null) {

@@ -2,12 +2,15 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.server.postgres.statement.Statement;
+import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.Errors;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -30,6 +33,7 @@ public final class Session implements AutoCloseable {
     private final Map<String, String> reported = new HashMap<>();
     private final Supplier<Access> access;
     private final Backend backend;
+    private final Allowance memory;
 
     private Variables variables;
     private @Nullable Block block;
@@ -41,7 +45,13 @@ public final class Session implements AutoCloseable {
     private volatile CompletableFuture<Void> work = new CompletableFuture<>();
 
     /** {@code access} is asked for every statement. */
-    public Session(Services services, Supplier<Access> access, Map<String, String> settings, long timeoutMillis) {
+    public Session(
+            Services services,
+            Supplier<Access> access,
+            Map<String, String> settings,
+            long timeoutMillis,
+            Allowance memory) {
+        this.memory = memory;
         this.access = access;
         try {
             variables = Variables.atStartup(settings, timeoutMillis);
@@ -97,6 +107,9 @@ public final class Session implements AutoCloseable {
 
     @Override
     public void close() {
+        if (block != null) {
+            block.keepFirstRows(0);
+        }
         portals.removeIf(_ -> true);
         statements.removeIf(_ -> true);
     }
@@ -137,10 +150,9 @@ public final class Session implements AutoCloseable {
 
     /** The variables, and what the connection has done. */
     SortedMap<String, String> settings() {
-        SortedMap<String, String> all = variables.all();
+        SortedMap<String, String> all = inForce().all();
         all.put(Variables.TOKEN, textOf(backend.lastWrite()));
         all.put(Variables.CUT, textOf(backend.lastCut()));
-        all.put("transaction_read_only", block != null || variables.isReadOnly() ? "on" : "off");
         return all;
     }
 
@@ -163,17 +175,17 @@ public final class Session implements AutoCloseable {
     }
 
     void requireWritable(String command) {
+        if (inForce().isReadOnly()) {
+            throw SqlState.READ_ONLY_TRANSACTION.error(command + " cannot run in a read-only transaction");
+        }
+    }
+
+    /** Returns false outside a block, where the caller writes the rows at once. */
+    boolean hold(TableDefinition table, ColumnBatch batch) {
         if (block != null) {
-            throw SqlState.READ_ONLY_TRANSACTION
-                    .error(
-                            "%s cannot run inside a transaction block, since no write can be rolled back; turn autocommit on"
-                                    .formatted(command))
-                    .withDetail("Each INSERT or COPY is atomic by itself. This statement changed nothing.");
+            block.hold(table, batch, variables, memory);
         }
-        if (variables.isReadOnly()) {
-            throw SqlState.READ_ONLY_TRANSACTION.error(
-                    command + " cannot run while default_transaction_read_only is on");
-        }
+        return block != null;
     }
 
     /** Checks that the key still holds, and that a failed block is only being ended. */
@@ -189,17 +201,17 @@ public final class Session implements AutoCloseable {
     }
 
     void begin() {
-        block = block == null ? new Block(variables) : block;
+        if (block == null) {
+            block = new Block(variables);
+            variables = variables.withDefaultModes();
+        }
     }
 
     /** Returns whether it was committed, which a failed block never is. */
     boolean end(boolean commit) {
         boolean committed = commit && (block == null || !block.failed);
         if (block != null) {
-            variables = committed ? block.lasting : block.before;
-            portals.removeIf(portal -> !portal.held || !(committed || portal.committed));
-            portals.names().forEach(name -> portals.get(name).committed = true);
-            block = null;
+            leave(block, committed);
         }
         if (!committed && changesInRequest > 0) {
             throw SqlState.INVALID_TRANSACTION_END.error("Writes cannot be rolled back");
@@ -221,7 +233,31 @@ public final class Session implements AutoCloseable {
         variables = savepoint.current();
         open.lasting = savepoint.lasting();
         open.failed = false;
+        open.keepFirstRows(savepoint.rowCount());
         open.save(name, variables);
+    }
+
+    /** The block ends even if its rows cannot be written, and is then rolled back. */
+    private void leave(Block ending, boolean commit) {
+        boolean committed = false;
+        block = null;
+        try {
+            ending.held().filter(_ -> commit).ifPresent(rows -> backend.write(rows.table(), rows.build()));
+            committed = commit;
+        } finally {
+            ending.keepFirstRows(0);
+            variables = committed ? ending.lasting : ending.before;
+            closeCursors(committed);
+        }
+    }
+
+    private void closeCursors(boolean committed) {
+        portals.removeIf(portal -> !portal.held || !(committed || portal.committed));
+        portals.names().forEach(name -> portals.get(name).committed = true);
+    }
+
+    private Variables inForce() {
+        return block == null ? variables.withDefaultModes() : variables;
     }
 
     private String earlierChanges() {

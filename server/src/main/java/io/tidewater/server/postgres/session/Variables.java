@@ -23,6 +23,9 @@ final class Variables {
     static final String TOKEN = "tidewater.token";
     static final String CUT = "tidewater.cut";
 
+    /** Before the name of a block's mode, it names the mode that blocks begin with. */
+    static final String DEFAULT = "default_";
+
     /** The names under which drivers expect to be told of each change. */
     static final List<String> REPORTED = List.of(
             "server_version",
@@ -43,7 +46,8 @@ final class Variables {
     private static final String AT = "tidewater.at";
     private static final String LEVEL = "tidewater.level";
     private static final String TIMEOUT = "statement_timeout";
-    private static final String READ_ONLY = "default_transaction_read_only";
+    private static final String READ_ONLY = "transaction_read_only";
+    private static final String ISOLATION = "transaction_isolation";
     private static final int MAX_FREE_CHARS = 1_024;
 
     /** {@code check} gives the value to keep, or fails. */
@@ -56,6 +60,7 @@ final class Variables {
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
             Map.entry(TIMEOUT, new Variable("0", Variables::checkDuration)),
             Map.entry(READ_ONLY, new Variable("off", Variables::checkSwitch)),
+            Map.entry(DEFAULT + READ_ONLY, new Variable("off", Variables::checkSwitch)),
             Map.entry("client_encoding", new Variable("UTF8", Variables::checkEncoding)),
             only("timezone", "UTC", "(etc/)?(utc|gmt|uct|zulu)|z|(gmt|utc)?[-+]?0+(:00)?"),
             only("datestyle", "ISO, MDY", "iso(, ?(mdy|dmy|ymd))?"),
@@ -63,11 +68,8 @@ final class Variables {
             only("standard_conforming_strings", "on", "on|true"),
             only("bytea_output", "hex", "hex"),
             only("search_path", "\"$user\", public", "(.*[ ,])?\"?public\"?([ ,].*)?"),
-            only(
-                    "default_transaction_isolation",
-                    "repeatable read",
-                    "serializable|repeatable read|read (un)?committed"),
-            only("transaction_isolation", "repeatable read", "serializable|repeatable read|read (un)?committed"),
+            Map.entry(ISOLATION, new Variable("repeatable read", Variables::checkIsolation)),
+            Map.entry(DEFAULT + ISOLATION, new Variable("repeatable read", Variables::checkIsolation)),
             only("session_authorization", "tidewater", "tidewater"),
             free("application_name", ""),
             free("extra_float_digits", "1"),
@@ -85,7 +87,6 @@ final class Variables {
             fixed("integer_datetimes", "on"),
             fixed("is_superuser", "off"),
             fixed("in_hot_standby", "off"),
-            fixed("transaction_read_only", "off"),
             fixed("max_identifier_length", "63"),
             fixed("max_index_keys", "32"));
 
@@ -147,6 +148,15 @@ final class Variables {
         return get(READ_ONLY).equals("on");
     }
 
+    boolean isSerializable() {
+        return get(ISOLATION).equals("serializable");
+    }
+
+    /** The modes of a block that begins now, and of any statement outside one. */
+    Variables withDefaultModes() {
+        return with(READ_ONLY, get(DEFAULT + READ_ONLY)).with(ISOLATION, get(DEFAULT + ISOLATION));
+    }
+
     int timeoutMillis() {
         long millis = millis(get(TIMEOUT));
         return (int) (millis == 0 ? Integer.MAX_VALUE : Math.min(millis, Integer.MAX_VALUE));
@@ -192,6 +202,14 @@ final class Variables {
                 .map(spellings -> spellings.substring(0, spellings.indexOf('|')))
                 .findFirst()
                 .orElseThrow(() -> SqlState.INVALID_VALUE.error("The value must be on or off"));
+    }
+
+    /** A block reads at one cut, which is stronger than the two lower levels. */
+    private static String checkIsolation(String text) {
+        if (!text.matches("(?i)serializable|repeatable read|read (un)?committed")) {
+            throw SqlState.INVALID_VALUE.error("The value must be an isolation level");
+        }
+        return text.equalsIgnoreCase("serializable") ? "serializable" : "repeatable read";
     }
 
     /** SQL_ASCII means that bytes pass unchanged, and is what a client without a locale asks for. */

@@ -13,7 +13,7 @@ public final class Lexer {
     private static final Pattern NUMBER = Pattern.compile("\\d[\\d_]*+(?:\\.\\d*+)?(?:[eE][-+]?\\d++)?");
     private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,5}+(?!\\d)");
     private static final Pattern DOLLAR_QUOTE = Pattern.compile("\\$(?:[A-Za-z_]\\w{0,62}+)?\\$");
-    private static final Pattern OPERATOR = Pattern.compile("::|!?~~?\\*?");
+    private static final Pattern OPERATOR = Pattern.compile("::|!?~~?\\*?|[<>!]=|<>");
 
     private final String sql;
     private final Matcher matcher;
@@ -67,7 +67,7 @@ public final class Lexer {
             }
             return new Lexeme(Kind.WORD, sql.substring(start, next).toLowerCase(Locale.ROOT), start, next);
         }
-        if (":!~".indexOf(first) < 0 || !take(OPERATOR)) {
+        if (":!~<>".indexOf(first) < 0 || !take(OPERATOR)) {
             next++;
         }
         return asWritten(Kind.SYMBOL, start);

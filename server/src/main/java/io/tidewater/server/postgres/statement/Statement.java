@@ -32,7 +32,11 @@ public sealed interface Statement {
 
     record Show(String name) implements Statement {}
 
-    record Begin(String tag) implements Statement {}
+    /** The modes are values for the settings {@code transaction_isolation} and {@code transaction_read_only}. */
+    record Begin(String tag, Map<String, String> modes) implements Statement {}
+
+    /** Modes for the open block, or else for those that the session will begin. */
+    record SetModes(Map<String, String> modes, boolean forSession) implements Statement {}
 
     /** COMMIT or ROLLBACK. */
     record End(boolean commit) implements Statement {}
@@ -43,7 +47,7 @@ public sealed interface Statement {
 
     record RollbackTo(String name) implements Statement {}
 
-    /** A statement with nothing to do here, such as one that chooses an isolation level. */
+    /** A statement with nothing to do here. */
     record Accepted(String tag) implements Statement {}
 
     record Declare(String name, boolean binary, boolean hold, Sql query) implements Statement {}

@@ -105,9 +105,9 @@ public final class StatementParser {
     }
 
     private Statement set() {
-        if (words.accept("transaction", "session characteristics as transaction")) {
-            transactionModes();
-            return new Statement.Accepted("SET");
+        boolean forSession = words.accept("session characteristics as transaction");
+        if (forSession || words.accept("transaction")) {
+            return new Statement.SetModes(transactionModes(), forSession);
         }
         boolean local = words.accept("local");
         if (!words.peek(1).is("authorization")) {
@@ -168,8 +168,7 @@ public final class StatementParser {
         }
         words.accept("transaction", "work");
         if (keyword.is("begin") || keyword.is("start")) {
-            transactionModes();
-            return new Statement.Begin(keyword.is("begin") ? "BEGIN" : "START TRANSACTION");
+            return new Statement.Begin(keyword.is("begin") ? "BEGIN" : "START TRANSACTION", transactionModes());
         }
         if (keyword.is("rollback") && words.accept("to savepoint", "to")) {
             return new Statement.RollbackTo(words.name());
@@ -178,22 +177,25 @@ public final class StatementParser {
         return new Statement.End(keyword.is("commit") || keyword.is("end"));
     }
 
-    /** A block reads at one cut and writes nothing, which meets every isolation level. */
-    private void transactionModes() {
+    private Map<String, String> transactionModes() {
+        Map<String, String> modes = new HashMap<>();
         while (!words.atEnd()) {
-            if (!words.accept(
-                    ",",
-                    "isolation level serializable",
+            if (words.accept("isolation level serializable")) {
+                modes.put("transaction_isolation", "serializable");
+            } else if (words.accept(
                     "isolation level repeatable read",
                     "isolation level read committed",
-                    "isolation level read uncommitted",
-                    "read only",
-                    "read write",
-                    "deferrable",
-                    "not deferrable")) {
+                    "isolation level read uncommitted")) {
+                modes.put("transaction_isolation", "repeatable read");
+            } else if (words.accept("read only")) {
+                modes.put("transaction_read_only", "on");
+            } else if (words.accept("read write")) {
+                modes.put("transaction_read_only", "off");
+            } else if (!words.accept(",", "deferrable", "not deferrable")) {
                 throw words.expected("an isolation level, READ ONLY or READ WRITE");
             }
         }
+        return modes;
     }
 
     private Statement aboutCursor(Lexeme keyword) {

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.types;
 
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
@@ -10,7 +11,7 @@ import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Turns the bytes of a Bind message into values for the SQL service. */
+/** Turns the bytes of a Bind message into values for the SQL service, and an array into a list of them. */
 public final class Parameters {
     /** The client leaves the type to the server. */
     public static final int UNSPECIFIED = 0;
@@ -27,18 +28,29 @@ public final class Parameters {
     public static Object read(ByteBuffer bytes, boolean binary, int declaredOid, IntSupplier inferredOid) {
         if (binary) {
             int oid = declaredOid == UNSPECIFIED ? inferredOid.getAsInt() : declaredOid;
-            return BinaryFormat.read(typeOf(oid).orElseThrow(() -> unsupported(oid)), bytes);
+            return PostgresType.withOid(oid)
+                    .map(type -> BinaryFormat.read(type, bytes))
+                    .or(() -> PostgresType.withArrayOid(oid).map(type -> ArrayParameters.fromBinary(type, bytes)))
+                    .orElseThrow(() -> SqlState.NOT_SUPPORTED.error(
+                            "A parameter cannot have the type with OID %d; send text and cast it".formatted(oid)));
         }
         String text = Message.decode(bytes);
         boolean ambiguous = declaredOid == UNSPECIFIED
-                && (text.startsWith("\\x") || WITH_OFFSET.matcher(text).matches());
-        PostgresType type =
-                typeOf(ambiguous ? inferredOid.getAsInt() : declaredOid).orElse(PostgresType.TEXT);
-        try {
-            return parse(type, text);
-        } catch (IllegalArgumentException _) {
-            throw SqlState.INVALID_TEXT.error("A parameter is not a valid " + type.displayName());
-        }
+                && (text.startsWith("\\x")
+                        || text.startsWith("{")
+                        || WITH_OFFSET.matcher(text).matches());
+        int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
+        return PostgresType.withArrayOid(oid)
+                .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
+                .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
+    }
+
+    /** The type that a client is told, when it has left a parameter's to the server. */
+    public static int oidOf(ResultColumn parameter) {
+        String type = parameter.sqlType();
+        return type.endsWith("[]")
+                ? PostgresType.withSqlName(type.substring(0, type.length() - 2)).arrayOid()
+                : PostgresType.of(parameter).oid();
     }
 
     /**
@@ -54,11 +66,12 @@ public final class Parameters {
         });
     }
 
-    private static Optional<PostgresType> typeOf(int oid) {
-        if (PostgresType.withArrayOid(oid).isPresent()) {
-            throw unsupported(oid);
+    private static Object read(PostgresType type, String text) {
+        try {
+            return parse(type, text);
+        } catch (IllegalArgumentException _) {
+            throw SqlState.INVALID_TEXT.error("A parameter is not a valid " + type.displayName());
         }
-        return PostgresType.withOid(oid);
     }
 
     private static Object parse(PostgresType type, String text) {
@@ -108,11 +121,5 @@ public final class Parameters {
             throw new IllegalArgumentException();
         }
         return new BigDecimal(text);
-    }
-
-    private static RuntimeException unsupported(int oid) {
-        return SqlState.NOT_SUPPORTED.error(
-                "A parameter cannot have the type with OID %d; send text and cast it, and for an array, JSON"
-                        .formatted(oid));
     }
 }

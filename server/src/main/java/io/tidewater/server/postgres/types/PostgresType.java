@@ -62,6 +62,10 @@ public enum PostgresType {
                         BY_SQL_NAME.getOrDefault(column.carrier().toString(), TEXT));
     }
 
+    static PostgresType withSqlName(String sqlType) {
+        return BY_SQL_NAME.getOrDefault(sqlType.replaceFirst("\\(\\d+, ?\\d+\\)$", ""), TEXT);
+    }
+
     public static Optional<PostgresType> withOid(int oid) {
         return Arrays.stream(values()).filter(type -> type.oid == oid).findFirst();
     }

@@ -27,6 +27,11 @@ public final class Allowance implements AutoCloseable {
         heldBytes = bytes;
     }
 
+    /** For columns that are being built: they grow by doubling, and are copied once more into the batch. */
+    public void resizeForColumns(long sizeBytes) {
+        resize(3 * sizeBytes);
+    }
+
     @Override
     public void close() {
         resize(0);
