@@ -5,12 +5,16 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.io.SerializedString;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows from JSON objects, which follow one another or stand in an array. */
 final class JsonRows {
@@ -21,17 +25,40 @@ final class JsonRows {
                     .build())
             .build();
 
-    private JsonRows() {}
+    /** A name that rows have used, with the one that last followed it. */
+    private static final class Field {
+        final SerializedString name;
+        final ColumnBuilder column;
+
+        @Nullable
+        Field next;
+
+        Field(String name, ColumnBuilder column) {
+            this.name = new SerializedString(name);
+            this.column = column;
+        }
+    }
+
+    private final JsonParser parser;
+    private final RowAssembler rows;
+    private final Map<ColumnBuilder, Field> fields = new HashMap<>();
+    private @Nullable Field first;
+
+    private JsonRows(JsonParser parser, RowAssembler rows) {
+        this.parser = parser;
+        this.rows = rows;
+    }
 
     static void read(InputStream body, RowAssembler rows) throws IOException {
         try (JsonParser parser = JSON.createParser(body)) {
+            JsonRows reader = new JsonRows(parser, rows);
             for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
                 if (token != JsonToken.START_ARRAY) {
-                    readRow(parser, rows);
+                    reader.readRow();
                     continue;
                 }
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    readRow(parser, rows);
+                    reader.readRow();
                 }
             }
         } catch (JsonProcessingException e) {
@@ -41,13 +68,14 @@ final class JsonRows {
         }
     }
 
-    private static void readRow(JsonParser parser, RowAssembler rows) throws IOException {
+    private void readRow() throws IOException {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw rows.invalidRow("line %d: a row must be a JSON object"
                     .formatted(parser.currentLocation().getLineNr()));
         }
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            ColumnBuilder column = rows.column(name);
+        first = nextField(first);
+        for (Field field = first; field != null; field = field.next) {
+            ColumnBuilder column = field.column;
             rows.beginValue(column);
             JsonToken value = parser.nextToken();
             if (value == JsonToken.VALUE_NULL) {
@@ -59,8 +87,23 @@ final class JsonRows {
                 throw rows.invalidValue(
                         column, "%s is not a %s".formatted(what, column.column().type()));
             }
+            field.next = nextField(field.next);
         }
         rows.endRow();
+    }
+
+    /** Rows mostly repeat their names in order, and comparing with the expected one spares hashing it twice. */
+    private @Nullable Field nextField(@Nullable Field expected) throws IOException {
+        if (expected == null) {
+            parser.nextToken();
+        } else if (parser.nextFieldName(expected.name)) {
+            return expected;
+        }
+        if (parser.currentToken() != JsonToken.FIELD_NAME) {
+            return null;
+        }
+        String name = parser.currentName();
+        return fields.computeIfAbsent(rows.column(name), column -> new Field(name, column));
     }
 
     /** A string may spell any type, since some languages cannot write a big number in any other way. */
