@@ -8,37 +8,25 @@ import java.util.List;
 import java.util.Objects;
 
 /** The second pass over a file: turns its rows into batches, as the survey decided. */
-final class Conversion {
-    private final RowAssembler rows;
-    private final List<Survey.Reading> readings;
-    private final List<ColumnBuilder> targets;
-    private final LoadOptions options;
-
-    Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
-        this.rows = new RowAssembler(schema);
-        this.readings = readings;
-        this.targets =
+record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
+    ColumnBatch toBatch(List<Row> chunk) {
+        RowAssembler rows = new RowAssembler(schema);
+        List<ColumnBuilder> targets =
                 readings.stream().map(reading -> rows.column(reading.name())).toList();
-        this.options = options;
-    }
-
-    void addRow(Records records) {
-        for (int column = 0; column < readings.size(); column++) {
-            Survey.Reading reading = readings.get(column);
-            String field = records.value(reading.index());
-            Records.Form form = records.form(reading.index());
-            if (field != null && !Trial.isNull(field, form, reading.type(), options)) {
-                String text = Objects.requireNonNullElse(
-                        Trial.standard(field, form, reading.type(), reading.convention()), field);
-                rows.beginValue(targets.get(column));
-                rows.addText(targets.get(column), text.toCharArray(), 0, text.length());
+        for (Row row : chunk) {
+            for (int column = 0; column < readings.size(); column++) {
+                Survey.Reading reading = readings.get(column);
+                String field = row.value(reading.index());
+                Records.Form form = row.form(reading.index());
+                if (field != null && !Trial.isNull(field, form, reading.type(), options)) {
+                    String text = Objects.requireNonNullElse(
+                            Trial.standard(field, form, reading.type(), reading.convention()), field);
+                    rows.beginValue(targets.get(column));
+                    rows.addText(targets.get(column), text.toCharArray(), 0, text.length());
+                }
             }
+            rows.endRow();
         }
-        rows.endRow();
-    }
-
-    /** Makes a batch of the rows so far, and starts afresh. */
-    ColumnBatch build() {
         return rows.finish();
     }
 }

@@ -10,6 +10,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -69,7 +70,7 @@ final class CsvRecords implements Records {
     }
 
     @Override
-    public boolean next() throws IOException {
+    public @Nullable Row next() throws IOException {
         try {
             while (rows.hasNext()) {
                 row = rows.next();
@@ -78,10 +79,10 @@ final class CsvRecords implements Records {
                         && !repeatsHeader()) {
                     verifyEncoding();
                     verifyWidth();
-                    return true;
+                    return new Row(values(), _ -> Form.FIELD, "line", row.getStartingLineNumber());
                 }
             }
-            return false;
+            return null;
         } catch (CsvParseException e) {
             throw new IOException("it is not valid CSV: " + (e.getCause() == null ? e : e.getCause()).getMessage(), e);
         }
@@ -93,20 +94,8 @@ final class CsvRecords implements Records {
     }
 
     @Override
-    public @Nullable String value(int index) {
-        String field = index < row.getFieldCount() ? row.getField(index) : "";
-        field = spaced && index > 0 && field.startsWith(" ") ? field.substring(1) : field;
-        return field.isEmpty() ? null : field;
-    }
-
-    @Override
-    public Form form(int index) {
-        return Form.FIELD;
-    }
-
-    @Override
-    public String place() {
-        return "line " + row.getStartingLineNumber();
+    public String headerPlace() {
+        return "line " + layout.header().getStartingLineNumber();
     }
 
     @Override
@@ -117,6 +106,20 @@ final class CsvRecords implements Records {
     @Override
     public void close() throws IOException {
         reader.close();
+    }
+
+    private List<@Nullable String> values() {
+        @Nullable String[] values = new String[names.size()];
+        for (int index = 0; index < Math.min(values.length, row.getFieldCount()); index++) {
+            String field = row.getField(index);
+            field = spaced && index > 0 && field.startsWith(" ") ? field.substring(1) : field;
+            values[index] = field.isEmpty() ? null : field;
+        }
+        return Arrays.asList(values);
+    }
+
+    private String place() {
+        return "line " + row.getStartingLineNumber();
     }
 
     private boolean repeatsHeader() {

@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** JSON objects, one to a line or in an array. A nested value is its JSON text. */
@@ -27,33 +29,20 @@ final class JsonRecords implements Records {
 
     private final JsonParser parser;
     private final Map<String, Integer> indexes = new HashMap<>();
-    private final List<String> names = new ArrayList<>();
-    private final List<@Nullable String> values = new ArrayList<>();
-    private final BitSet strings = new BitSet();
-    private int line;
+    private final List<String> names = new CopyOnWriteArrayList<>();
 
     JsonRecords(Path file) throws IOException {
         parser = JSON.createParser(Records.bytesOf(file));
     }
 
     @Override
-    public boolean next() throws IOException {
+    public @Nullable Row next() throws IOException {
         try {
             JsonToken token = parser.nextToken();
             while (token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY) {
                 token = parser.nextToken();
             }
-            line = parser.currentTokenLocation().getLineNr();
-            if (token != null && token != JsonToken.START_OBJECT) {
-                throw new IOException(place() + ": a row must be a JSON object");
-            }
-            Collections.fill(values, null);
-            for (String name = token == null ? null : parser.nextFieldName();
-                    name != null;
-                    name = parser.nextFieldName()) {
-                readValue(indexes.computeIfAbsent(name, this::addName));
-            }
-            return token != null;
+            return token == null ? null : readRow();
         } catch (JsonProcessingException e) {
             throw new IOException(
                     "line %d is not valid JSON: %s"
@@ -62,18 +51,27 @@ final class JsonRecords implements Records {
         }
     }
 
-    private int addName(String name) {
-        names.add(name);
-        values.add(null);
-        return names.size() - 1;
-    }
-
-    private void readValue(int index) throws IOException {
-        JsonToken token = parser.nextToken();
-        strings.set(index, token == JsonToken.VALUE_STRING);
-        if (token != JsonToken.VALUE_NULL) {
-            values.set(index, token.isStructStart() ? JSON.readTree(parser).toString() : parser.getText());
+    private Row readRow() throws IOException {
+        int line = parser.currentTokenLocation().getLineNr();
+        if (parser.currentToken() != JsonToken.START_OBJECT) {
+            throw new IOException("line %d: a row must be a JSON object".formatted(line));
         }
+        List<@Nullable String> values = new ArrayList<>(Collections.nCopies(names.size(), null));
+        BitSet strings = new BitSet();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            if (!indexes.containsKey(name)) {
+                indexes.put(name, names.size());
+                names.add(name);
+                values.add(null);
+            }
+            int index = Objects.requireNonNull(indexes.get(name));
+            JsonToken token = parser.nextToken();
+            strings.set(index, token == JsonToken.VALUE_STRING);
+            if (token != JsonToken.VALUE_NULL) {
+                values.set(index, token.isStructStart() ? JSON.readTree(parser).toString() : parser.getText());
+            }
+        }
+        return new Row(values, index -> strings.get(index) ? Form.STRING : Form.LITERAL, "line", line);
     }
 
     @Override
@@ -82,18 +80,8 @@ final class JsonRecords implements Records {
     }
 
     @Override
-    public @Nullable String value(int index) {
-        return index < values.size() ? values.get(index) : null;
-    }
-
-    @Override
-    public Form form(int index) {
-        return strings.get(index) ? Form.STRING : Form.LITERAL;
-    }
-
-    @Override
-    public String place() {
-        return "line " + line;
+    public String headerPlace() {
+        return "its top";
     }
 
     @Override

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -34,10 +35,6 @@ import java.util.stream.Collectors;
  * by its own text alone. A second run therefore finds how many batches are written and goes on from there.
  */
 public final class Loader {
-    /** Both are part of a producer's meaning: a resumed file must be cut at the same rows. */
-    private static final int BATCH_BYTES = 1 << 20;
-
-    private static final int BYTES_PER_VALUE = 16;
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final TidewaterClient client;
@@ -84,11 +81,11 @@ public final class Loader {
                 .collect(Collectors.toSet());
         Survey.Findings findings;
         try (Records records = Records.open(file, options, columnNames)) {
-            findings = Survey.of(records, existing.map(Table::schema).orElse(null), options, rows -> {
-                if (rows % 4_096 == 0) {
-                    report("%s: checked %,d rows".formatted(file, rows));
-                }
-            });
+            findings = Survey.of(
+                    records,
+                    existing.map(Table::schema).orElse(null),
+                    options,
+                    rows -> report("%s: checked %,d rows".formatted(file, rows)));
         } catch (IOException | UncheckedIOException e) {
             throw new IOException("%s: %s. Nothing of this file was written".formatted(file, e.getMessage()), e);
         }
@@ -102,46 +99,34 @@ public final class Loader {
                     file,
                     findings.rowCount() - skipped,
                     skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         } catch (CompletionException e) {
             throw TidewaterException.from(e);
         }
     }
 
     /** Returns how many rows were already there. */
-    private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer)
-            throws IOException {
+    private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
         Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
-        long batchesToSkip = producer.nextSequence();
-        long skipped = 0;
-        long weight = 0;
-        for (long row = 1; row <= findings.rowCount(); row++) {
-            if (!records.next()) {
-                throw new IOException(file + " changed while it was being loaded");
-            }
-            weight += weightOf(records);
-            if (batchesToSkip > 0) {
-                skipped++;
-            } else {
-                conversion.addRow(records);
-            }
-            if (weight >= BATCH_BYTES || row == findings.rowCount()) {
-                if (batchesToSkip-- <= 0) {
-                    producer.send(conversion.build());
-                }
-                weight = 0;
-                report("%s: sent %,d of %,d rows".formatted(file, row, findings.rowCount()));
-            }
-        }
+        long skipped = Chunks.of(records)
+                .limit(producer.nextSequence())
+                .mapToLong(List::size)
+                .sum();
+        AtomicLong sent = new AtomicLong(skipped);
+        Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)).forEachOrdered(batch -> {
+            requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= findings.rowCount());
+            producer.send(batch);
+            report("%s: sent %,d of %,d rows".formatted(file, sent.get(), findings.rowCount()));
+        });
+        requireUnchanged(file, sent.get() == findings.rowCount());
         return skipped;
     }
 
-    private static long weightOf(Records records) {
-        long weight = BYTES_PER_VALUE;
-        for (int index = 0; index < records.names().size(); index++) {
-            String field = records.value(index);
-            weight += BYTES_PER_VALUE + (field == null ? 0 : field.length());
+    private static void requireUnchanged(Path file, boolean unchanged) {
+        if (!unchanged) {
+            throw new UncheckedIOException(new IOException(file + " changed while it was being loaded"));
         }
-        return weight;
     }
 
     private Optional<Table> findTable() {

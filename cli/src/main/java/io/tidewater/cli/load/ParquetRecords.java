@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,8 +29,8 @@ final class ParquetRecords implements Records {
     private final ResultSet rows;
     private final List<String> names = new ArrayList<>();
     private final List<ColumnType> types = new ArrayList<>();
-    private final @Nullable String[] values;
     private long rowNumber;
+    private boolean ended;
 
     ParquetRecords(Path given) throws IOException {
         // Parquet is read from its end, so a gzipped file is unpacked first.
@@ -66,7 +67,6 @@ final class ParquetRecords implements Records {
         } catch (SQLException e) {
             throw unreadable(e);
         }
-        values = new String[names.size()];
     }
 
     private ResultSet select(String columns, String limit) throws SQLException {
@@ -103,14 +103,17 @@ final class ParquetRecords implements Records {
     }
 
     @Override
-    public boolean next() throws IOException {
+    public @Nullable Row next() throws IOException {
         try {
-            boolean more = rows.next();
-            for (int index = 0; more && index < values.length; index++) {
+            ended = ended || !rows.next();
+            if (ended) {
+                return null;
+            }
+            @Nullable String[] values = new String[names.size()];
+            for (int index = 0; index < values.length; index++) {
                 values[index] = rows.getString(index + 1);
             }
-            rowNumber++;
-            return more;
+            return new Row(Arrays.asList(values), this::form, "row", ++rowNumber);
         } catch (SQLException e) {
             throw unreadable(e);
         }
@@ -122,18 +125,8 @@ final class ParquetRecords implements Records {
     }
 
     @Override
-    public @Nullable String value(int index) {
-        return values[index];
-    }
-
-    @Override
-    public Form form(int index) {
-        return types.get(index).equals(ColumnType.TEXT) ? Form.STRING : Form.LITERAL;
-    }
-
-    @Override
-    public String place() {
-        return "row " + rowNumber;
+    public String headerPlace() {
+        return "its schema";
     }
 
     @Override
@@ -152,6 +145,10 @@ final class ParquetRecords implements Records {
                 Files.delete(file);
             }
         }
+    }
+
+    private Form form(int index) {
+        return types.get(index).equals(ColumnType.TEXT) ? Form.STRING : Form.LITERAL;
     }
 
     private static IOException unreadable(SQLException cause) {

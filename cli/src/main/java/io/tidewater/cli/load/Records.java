@@ -49,18 +49,15 @@ interface Records extends AutoCloseable {
         return name.replaceAll("[^\\p{L}\\p{N}]+", " ").strip().toLowerCase(Locale.ROOT);
     }
 
-    boolean next() throws IOException;
+    /** Null at the end, however often it is asked. */
+    @Nullable
+    Row next() throws IOException;
 
-    /** The names met so far. Each keeps its index. */
+    /** The names met so far. Each keeps its index, and any thread may read them. */
     List<String> names();
 
-    @Nullable
-    String value(int index);
-
-    Form form(int index);
-
-    /** Where the current row is, for messages. */
-    String place();
+    /** Where the names stand, for messages about a file that gives them before its rows. */
+    String headerPlace();
 
     /** The type that the file declares for a column, if it does. */
     default Optional<ColumnType> declaredType(int index) {

@@ -4,6 +4,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,30 +50,57 @@ final class Survey {
         this.lastRowWithValue = new long[schema == null ? 0 : schema.lastFieldId() + 1];
     }
 
-    /** Without a schema, it guesses one. An IOException says where the file is wrong or ambiguous. */
+    /** Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous. */
     static Findings of(Records records, @Nullable Schema schema, LoadOptions options, LongConsumer progress)
             throws IOException {
-        Survey survey = new Survey(records, schema, options);
-        survey.addNewSources();
-        while (records.next()) {
-            survey.seeRow();
-            progress.accept(survey.rowCount);
-        }
-        return new Findings(survey.readings(), survey.rowCount);
+        Survey whole = new Survey(records, schema, options);
+        whole.addSources(records.names().size(), records.headerPlace());
+        Chunks.of(records)
+                .gather(Chunks.mapping(chunk -> new Survey(records, schema, options).see(chunk)))
+                .forEachOrdered(part -> {
+                    whole.append(part);
+                    progress.accept(whole.rowCount);
+                });
+        return new Findings(whole.readings(), whole.rowCount);
     }
 
-    private void addNewSources() throws IOException {
-        while (sources.size() < records.names().size()) {
+    private Survey see(List<Row> chunk) {
+        try {
+            for (Row row : chunk) {
+                see(row);
+            }
+            return this;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+        }
+    }
+
+    private void append(Survey later) {
+        rowCount += later.rowCount;
+        for (int index = 0; index < later.sources.size(); index++) {
+            List<Trial> trials = later.sources.get(index).trials();
+            if (index == sources.size()) {
+                sources.add(later.sources.get(index));
+                continue;
+            }
+            for (int trial = 0; trial < trials.size(); trial++) {
+                sources.get(index).trials().get(trial).append(trials.get(trial));
+            }
+        }
+    }
+
+    private void addSources(int count, String place) throws IOException {
+        while (sources.size() < count) {
             String name = records.names().get(sources.size());
             if (name.isBlank()) {
                 sources.add(new Source("", null, List.of()));
             } else if (options.skippedColumns().stream().anyMatch(name::equalsIgnoreCase)) {
                 sources.add(new Source(name, null, List.of()));
             } else if (schema != null) {
-                Column target = targetOf(name, schema);
+                Column target = targetOf(name, schema, place);
                 sources.add(new Source(target.name(), target, List.of(new Trial(target.type(), false))));
             } else if (sources.stream().anyMatch(source -> source.name().equalsIgnoreCase(name))) {
-                throw new IOException("%s: two columns are named %s".formatted(records.place(), name));
+                throw new IOException("%s: two columns are named %s".formatted(place, name));
             } else {
                 sources.add(new Source(
                         name,
@@ -86,7 +114,7 @@ final class Survey {
         }
     }
 
-    private Column targetOf(String name, Schema table) throws IOException {
+    private Column targetOf(String name, Schema table, String place) throws IOException {
         List<Column> alike = table.find(name)
                 .map(List::of)
                 .orElseGet(() -> table.columns().stream()
@@ -95,46 +123,46 @@ final class Survey {
         if (alike.size() != 1) {
             throw new IOException("%s: the table has no column '%s' (--skip leaves one out); it has %s"
                     .formatted(
-                            records.place(),
+                            place,
                             name,
                             table.columns().stream().map(Column::name).collect(Collectors.joining(", "))));
         }
         return alike.getFirst();
     }
 
-    private void seeRow() throws IOException {
+    private void see(Row row) throws IOException {
         rowCount++;
-        addNewSources();
+        if (sources.size() < row.values().size()) {
+            addSources(row.values().size(), row.place());
+        }
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
-            String field = records.value(index);
+            String field = row.value(index);
             if (source.name().isEmpty() && field != null && !field.isBlank()) {
                 throw new IOException(
-                        "%s: column %d has the value '%s' but no name".formatted(records.place(), index + 1, field));
+                        "%s: column %d has the value '%s' but no name".formatted(row.place(), index + 1, field));
             }
             for (Trial trial : source.trials()) {
-                if (field != null
-                        && !trial.isHopeless()
-                        && !Trial.isNull(field, records.form(index), trial.type, options)) {
-                    trial.see(field, records, index, rowCount);
-                    noteValue(source);
+                if (field != null && !Trial.isNull(field, row.form(index), trial.type, options)) {
+                    trial.see(field, row, index);
+                    noteValue(source, row);
                 }
             }
         }
         for (Column column : schema == null ? List.<Column>of() : schema.columns()) {
             if (!column.nullable() && lastRowWithValue[column.fieldId()] != rowCount) {
-                throw new IOException("%s, column %s: a value is required".formatted(records.place(), column.name()));
+                throw new IOException("%s, column %s: a value is required".formatted(row.place(), column.name()));
             }
         }
     }
 
-    private void noteValue(Source source) throws IOException {
+    private void noteValue(Source source, Row row) throws IOException {
         Column target = source.target();
         if (target == null) {
             return;
         }
         if (lastRowWithValue[target.fieldId()] == rowCount) {
-            throw new IOException("%s: column %s is given twice".formatted(records.place(), source.name()));
+            throw new IOException("%s: column %s is given twice".formatted(row.place(), source.name()));
         }
         lastRowWithValue[target.fieldId()] = rowCount;
     }

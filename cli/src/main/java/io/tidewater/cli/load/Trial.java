@@ -58,6 +58,7 @@ final class Trial {
                 || (form != Records.Form.LITERAL
                         && type.widthBytes() > 0
                         && field.length() < 8
+                        && (field.isEmpty() || !Character.isDigit(field.charAt(0)))
                         && NULL_WORDS.contains(field.strip().toLowerCase(Locale.ROOT)));
     }
 
@@ -65,9 +66,12 @@ final class Trial {
         return form == Records.Form.LITERAL ? field : Spellings.standard(field, type, convention);
     }
 
-    void see(String field, Records records, int index, long row) {
+    void see(String field, Row row, int index) {
+        if (isHopeless()) {
+            return;
+        }
         hasValues = true;
-        Records.Form form = records.form(index);
+        Records.Form form = row.form(index);
         String earlier = null;
         for (Convention convention : conventions) {
             String standard = misspelled.contains(convention) ? null : standard(field, form, type, convention);
@@ -77,17 +81,29 @@ final class Trial {
                         ? "'%s' is not a valid %s".formatted(field, type)
                         : refusal(standard, field, form);
                 if (cause != null) {
-                    failures.put(convention, new Failure(new Example(records.place(), field, row), cause));
+                    failures.put(convention, new Failure(new Example(row.place(), field, row.number()), cause));
                 }
             }
             if (standard == null) {
                 misspelled.add(convention);
             } else if (earlier != null && !standard.equals(earlier)) {
-                disputed = disputed == null ? new Example(records.place(), field, row) : disputed;
+                disputed = disputed == null ? new Example(row.place(), field, row.number()) : disputed;
                 disputesComma |= field.indexOf(',') >= 0;
             }
             earlier = standard;
         }
+    }
+
+    /** Goes on with what another trial saw in the rows that follow. */
+    void append(Trial later) {
+        if (isHopeless()) {
+            return;
+        }
+        hasValues |= later.hasValues;
+        misspelled.addAll(later.misspelled);
+        later.failures.forEach(failures::putIfAbsent);
+        disputed = disputed == null ? later.disputed : disputed;
+        disputesComma |= later.disputesComma;
     }
 
     /** Whether no convention can save this type. */

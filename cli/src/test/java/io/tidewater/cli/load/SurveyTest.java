@@ -88,6 +88,17 @@ class SurveyTest {
     }
 
     @Test
+    void aRowFarDownALongFileSettlesOrSpoilsItsColumn() throws IOException {
+        String top = "meter_id,read_at\n" + "1,01/02/2007\n".repeat(50_000);
+
+        assertThat(read("rows.csv", top + "2,01/13/2007", DEFAULTS)).startsWith("1 2007-01-02T00:00 null");
+        assertThatThrownBy(() -> read("rows.csv", top + "x,13/01/2007\n" + top + "y,", DEFAULTS))
+                .hasMessageContaining("line 50002, column meter_id: 'x'");
+        assertThatThrownBy(() -> read("rows.csv", top + ",13/01/2007", DEFAULTS))
+                .hasMessageContaining("line 50002, column meter_id: a value is required");
+    }
+
+    @Test
     void aNewTableGetsTypesThatLoseNothing() throws IOException {
         Path file = Files.writeString(directory.resolve("new.csv"), """
                 Title
@@ -120,11 +131,8 @@ class SurveyTest {
         try (Records first = Records.open(file, options, names);
                 Records second = Records.open(file, options, names)) {
             Survey.Findings findings = Survey.of(first, SCHEMA, options, _ -> {});
-            Conversion conversion = new Conversion(SCHEMA, findings.readings(), options);
-            while (second.next()) {
-                conversion.addRow(second);
-            }
-            ColumnBatch batch = conversion.build();
+            ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options)
+                    .toBatch(Chunks.of(second).flatMap(List::stream).toList());
             return IntStream.range(0, batch.rowCount())
                     .mapToObj(row -> SCHEMA.columns().stream()
                             .map(column -> batch.indexOf(column.fieldId()))
