@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.cli.api.ApiException;
+import io.tidewater.cli.api.Http;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LaunchException;
 import io.tidewater.core.TidewaterException;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -29,8 +31,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
         usageHelpWidth = 100,
         sortOptions = false,
         exitCodeListHeading = "%nExit codes:%n",
-        exitCodeList = {"0:Done", "1:It failed", "2:A wrong argument or setting", "3:No cluster answers"},
-        subcommands = {
+        exitCodeList = {"0:Done", "1:It failed", "2:A wrong argument or setting", "3:No cluster answers"})
+public final class Tidewater {
+    static final int UNREACHABLE = 3;
+
+    private static final List<Class<?>> COMMANDS = List.of(
             DemoCommand.class,
             UpCommand.class,
             DownCommand.class,
@@ -46,21 +51,20 @@ import picocli.CommandLine.UnmatchedArgumentException;
             KeyCommand.class,
             NodeCommand.class,
             StoreCommand.class,
-            CommandLine.HelpCommand.class
-        })
-public final class Tidewater {
-    static final int UNREACHABLE = 3;
+            CommandLine.HelpCommand.class);
 
     private Tidewater() {}
 
     public static void main(String[] arguments) {
         PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)), true);
-        System.exit(run(out, new PrintWriter(System.err, true, UTF_8), arguments));
+        int exitCode = run(out, new PrintWriter(System.err, true, UTF_8), arguments);
+        Http.closeClients();
+        System.exit(exitCode);
     }
 
     /** Returns the exit code. */
     public static int run(PrintWriter out, PrintWriter err, String... arguments) {
-        CommandLine command = new CommandLine(new Tidewater())
+        CommandLine command = parserFor(arguments)
                 .setOut(out)
                 .setErr(err)
                 .setExpandAtFiles(false)
@@ -99,6 +103,18 @@ public final class Tidewater {
             case UnreachableException _ -> UNREACHABLE;
             default -> ExitCode.SOFTWARE;
         };
+    }
+
+    /** Reading every command's options would take a third of a short command's time. */
+    private static CommandLine parserFor(String... arguments) {
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> command != CommandLine.HelpCommand.class
+                        && arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine parser = new CommandLine(new Tidewater());
+        (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+        return parser;
     }
 
     private static int explain(ParameterException mistake) {

@@ -15,8 +15,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP client and JSON mapper of a command. */
@@ -27,7 +28,9 @@ public final class Http {
                     .build())
             .build());
 
-    private static final Map<Optional<Path>, HttpClient> CLIENTS = new ConcurrentHashMap<>();
+    private record Trust(boolean usesTls, @Nullable Path caFile) {}
+
+    private static final Map<Trust, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
     private Http() {}
 
@@ -35,18 +38,29 @@ public final class Http {
     public static <T> HttpResponse<T> send(
             HttpRequest.Builder request, @Nullable Path caFile, HttpResponse.BodyHandler<T> body) throws IOException {
         try {
-            return CLIENTS.computeIfAbsent(Optional.ofNullable(caFile), Http::newClient)
-                    .send(request.build(), body);
+            HttpRequest built = request.build();
+            return CLIENTS.computeIfAbsent(new Trust(built.uri().getScheme().equals("https"), caFile), Http::newClient)
+                    .send(built, body);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("The request was cancelled");
         }
     }
 
-    private static HttpClient newClient(Optional<Path> caFile) {
+    /** An ending JVM waits 300 ms for any thread that is still watching sockets. */
+    public static void closeClients() {
+        CLIENTS.values().forEach(HttpClient::shutdownNow);
+    }
+
+    private static HttpClient newClient(Trust trust) {
         HttpClient.Builder builder =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
-        caFile.map(Tls::forHttpClient).ifPresent(builder::sslContext);
+        if (!trust.usesTls()) {
+            // The default context would load every cipher and authority first.
+            builder.sslContext(new SSLContext(null, null, "none") {}).sslParameters(new SSLParameters());
+        } else if (trust.caFile() != null) {
+            builder.sslContext(Tls.forHttpClient(trust.caFile()));
+        }
         return builder.build();
     }
 
