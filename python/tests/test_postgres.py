@@ -121,7 +121,7 @@ def test_a_list_is_a_parameter(connection: psycopg.Connection, table: str, place
                 f"SELECT n FROM {table} WHERE {column} = ANY({placeholder}) ORDER BY n", [wanted]
             )
             assert found.fetchall() == [(row[0],) for row in rows if row[index] in wanted], wanted
-    others = f"SELECT count(*), len({placeholder}) FROM {table} WHERE n <> ALL({placeholder}) AND NOT n >= ALL({placeholder})"
+    others = f"SELECT count(*), len(%s) FROM {table} WHERE n <> ALL(%s) AND NOT n >= ALL(%s)".replace("%s", placeholder)
     assert connection.execute(others, [[1, 2, 3], [0, 1], [5, 2]]).fetchone() == (3, 3)
     assert connection.execute(
         f"SELECT count(*) FROM {table} WHERE n != ALL({placeholder})", [[0, None]]
