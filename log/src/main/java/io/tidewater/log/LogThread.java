@@ -64,6 +64,8 @@ final class LogThread implements Executor {
     private long tickAtNanos = System.nanoTime();
     private long roundNanos = tickAtNanos;
     private int writesThisTick;
+    private boolean syncWanted;
+    private long syncWantedNanos;
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
@@ -172,8 +174,9 @@ final class LogThread implements Executor {
             end(node);
             return;
         }
+        long now = System.nanoTime();
         try {
-            work(node, System.nanoTime());
+            work(node, now);
         } catch (RuntimeException | Error e) {
             fail(node, e);
             return;
@@ -181,7 +184,7 @@ final class LogThread implements Executor {
         turnDue.set(false);
         boolean more = stopped || !events.isEmpty() || urgentWrite || (lingerNanos == 0 && !writes.isEmpty());
         if (!more) {
-            wakeAt(lingerNanos > 0 ? roundNanos + lingerNanos : tickAtNanos);
+            wakeAt(nextTurnNanos(now));
         } else if (turnDue.compareAndSet(false, true)) {
             // Unlike a plain task, a scheduled one lets the loop read its sockets first.
             loop.schedule(this::turn, 0, TimeUnit.NANOSECONDS);
@@ -206,7 +209,25 @@ final class LogThread implements Executor {
             writesThisTick = 0;
             node.tick();
         }
-        node.finishTurn();
+        node.finishTurn(now - syncByNanos(now) < 0);
+        if (!node.awaitsSync()) {
+            syncWanted = false;
+        } else if (!syncWanted) {
+            syncWanted = true;
+            syncWantedNanos = now;
+        }
+    }
+
+    /** The rounds of nodes that are in step reach each other within a fraction of a round, and one fsync does for all. */
+    private long syncByNanos(long now) {
+        return (syncWanted ? syncWantedNanos : now) + lingerNanos / 4;
+    }
+
+    /** A sync that is overdue waits for the running one, whose end starts a turn. */
+    private long nextTurnNanos(long now) {
+        long next = lingerNanos > 0 ? roundNanos + lingerNanos : tickAtNanos;
+        long syncBy = syncByNanos(now);
+        return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }
 
     private long lingerNanos(int writesPerTick) {

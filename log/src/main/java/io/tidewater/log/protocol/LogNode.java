@@ -241,13 +241,25 @@ public final class LogNode {
         reportCaughtUp();
     }
 
+    /** Whether there are entries that no sync has taken in yet. */
+    public boolean awaitsSync() {
+        return local.wal().end() > local.wal().syncStarted();
+    }
+
     public void finishTurn() {
+        finishTurn(false);
+    }
+
+    /** With {@code gathering} the sync is put off until every leader that this node follows has records in it. */
+    public void finishTurn(boolean gathering) {
         if (!isRegistered()) {
             return;
         }
         recoveries.finishTurn();
         // The disk starts on the turn's records before they are sent, and the two then work side by side.
-        local.wal().sync();
+        if (!gathering || upstreams.values().stream().allMatch(Upstream::awaitsSync)) {
+            local.wal().sync();
+        }
         float fill = admission.fill();
         upstreams.values().forEach(upstream -> upstream.acknowledge(fill));
         leaders.finishTurn();

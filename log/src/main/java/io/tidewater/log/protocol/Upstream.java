@@ -122,6 +122,11 @@ final class Upstream {
         }
     }
 
+    /** Whether it has brought records that no sync has taken in yet. */
+    boolean awaitsSync() {
+        return !unsynced.isEmpty() && unsynced.getLast().walEnd() > local.wal().syncStarted();
+    }
+
     private boolean hasSynced() {
         return !unsynced.isEmpty()
                 && unsynced.getFirst().walEnd() <= local.wal().synced();

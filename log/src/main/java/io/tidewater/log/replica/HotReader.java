@@ -57,7 +57,7 @@ public final class HotReader {
             }
             if (after < wanted.through(range)) {
                 Taken part = take(replica, from, wanted.through(range), leftBytes, rows);
-                part.records().forEach(Pinned::verify);
+                part.records().forEach(record -> wal.verifyUnlessJustDone(record.segment(), record.location()));
                 rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
                 leftBytes -= part.bytes();
             }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * synced in groups. They are read through memory maps, so the page cache decides what stays in memory.
  *
  * <p>A location is {@code segment number * 2^32 + offset}, and only grows. Owned by the log's thread, apart from
- * {@link #segment}.
+ * {@link #segment} and {@link #verifyUnlessJustDone}.
  */
 public final class Wal {
     public static final MemorySegment NO_BYTES = MemorySegment.ofArray(new byte[0]);
 
     private static final int MAX_BUFFER_BYTES = 1 << 20;
+    private static final int RECENT_CHECK_BITS = 14;
     private static final MemorySegment PADDING = MemorySegment.ofArray(new byte[8]);
 
     private record Unsynced(SegmentFile file, int fromOffset) {}
@@ -39,6 +41,11 @@ public final class Wal {
     private final Map<Integer, Segment> byNumber = new ConcurrentHashMap<>();
     private final List<Unsynced> unsyncedFiles = new ArrayList<>();
 
+    /** Each slot names an entry and the second in which it was verified. */
+    private final AtomicLongArray recentChecks = new AtomicLongArray(1 << RECENT_CHECK_BITS);
+
+    private volatile long tickedSeconds;
+
     /** Null until this run's first entry: what follows the end of an earlier run's segment may be torn. */
     private @Nullable Segment open;
 
@@ -47,6 +54,7 @@ public final class Wal {
     private long sizeBytes;
     private long end;
     private long synced;
+    private long syncStarted;
     private long unsyncedBytes;
     private boolean syncing;
 
@@ -80,6 +88,7 @@ public final class Wal {
             end = location(segment.number(), segment.end);
         }
         synced = end;
+        syncStarted = end;
     }
 
     /** The cluster incarnation that the entries belong to, or 0 if there are none. */
@@ -169,6 +178,20 @@ public final class Wal {
         return read(location, payloadBytes);
     }
 
+    /**
+     * For queries, on any thread. Hundreds of them read the same new entries each second, and a check vouches only for a
+     * moment anyway, since the kernel can drop a page and read it again just after it.
+     */
+    public void verifyUnlessJustDone(Segment segment, long location) {
+        long mixed = location * 0x9E3779B97F4A7C15L;
+        int slot = (int) (mixed >>> (Long.SIZE - RECENT_CHECK_BITS));
+        long check = mixed + tickedSeconds;
+        if (recentChecks.getOpaque(slot) != check) {
+            segment.verify(location);
+            recentChecks.setOpaque(slot, check);
+        }
+    }
+
     /** Any thread may call, for a segment that an index points to. */
     public Segment segment(int number) {
         return Objects.requireNonNull(byNumber.get(number), "The segment has been trimmed");
@@ -198,6 +221,7 @@ public final class Wal {
         List<Unsynced> files = List.copyOf(unsyncedFiles);
         unsyncedFiles.clear();
         long through = end;
+        syncStarted = through;
         long bytes = unsyncedBytes;
         disk.sync(() -> force(files), () -> {
             syncing = false;
@@ -214,6 +238,11 @@ public final class Wal {
     /** Every entry below this location survives a loss of power. */
     public long synced() {
         return synced;
+    }
+
+    /** Every entry below this location is synced, or will be when the running sync ends. */
+    public long syncStarted() {
+        return syncStarted;
     }
 
     public long unsyncedBytes() {
@@ -239,6 +268,7 @@ public final class Wal {
 
     /** Recycles files, and keeps the pages that are mapped in to about the given size. */
     public void tick(long nowMillis, long maxResidentBytes) {
+        tickedSeconds = nowMillis / 1_000;
         pool.tick(nowMillis);
         long residentBytes = 0;
         for (Segment segment : segments.reversed()) {
