@@ -1,5 +1,8 @@
 package io.tidewater.bench;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
@@ -56,6 +59,12 @@ public abstract class BenchCommand implements Callable<Integer> {
     private int warmupSeconds;
 
     @Option(
+            names = "--preload",
+            paramLabel = "TABLE=ROWS",
+            description = "First writes this many rows to a table, as fast as its view and index take them.")
+    private Map<String, Long> preload = new LinkedHashMap<>();
+
+    @Option(
             names = "--give-up",
             paramLabel = "S",
             description =
@@ -95,6 +104,8 @@ public abstract class BenchCommand implements Callable<Integer> {
             verifyOptions(shard);
             workload = chooseWorkload(shard);
             verifyFileLimit(workload);
+            List<String> names = workload.tables().stream().map(TableSpec::name).toList();
+            require(names.containsAll(preload.keySet()), "--preload needs one of the tables " + names);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(command.commandLine(), e.getMessage(), e);
         }
@@ -112,6 +123,9 @@ public abstract class BenchCommand implements Callable<Integer> {
             run.prepare();
             log.accept("Tables: "
                     + run.workload().tables().stream().map(TableSpec::name).toList());
+            for (int index = 0; index < workload.tables().size(); index++) {
+                run.preload(index, preload.getOrDefault(workload.tables().get(index).name(), 0L) / shard.count());
+            }
             if (warmupSeconds > 0) {
                 warmupRows = run.load(warmupSeconds, isClosedLoop(), line -> log.accept("warm-up " + line))
                         .rows();
@@ -142,6 +156,7 @@ public abstract class BenchCommand implements Callable<Integer> {
         require(warmupSeconds >= 0, "--warmup cannot be negative");
         require(giveUpSeconds == null || giveUpSeconds > 0, "--give-up must be positive");
         require(giveUpSeconds == null || !isClosedLoop(), "--give-up cannot be used with --rate 0");
+        require(preload.values().stream().allMatch(rows -> rows >= 0), "--preload cannot be negative");
         require(threads > 0, "--threads must be positive");
         require(shard.count() == 1 || seed != null, "--shard needs a --seed, the same for all shards");
         require(shard.count() == 1 || !drop, "--drop cannot be used with --shard");

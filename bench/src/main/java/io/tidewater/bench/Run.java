@@ -1,5 +1,8 @@
 package io.tidewater.bench;
 
+import io.tidewater.core.Level;
+import java.util.Locale;
+import io.tidewater.core.Token;
 import io.tidewater.bench.check.Ledger;
 import io.tidewater.bench.check.Question;
 import io.tidewater.bench.check.Verdict;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** One run of a workload: {@link #prepare}, then {@link #load} once or more, then {@link #audit}. One thread calls. */
 final class Run implements AutoCloseable {
     private static final long BUFFER_BYTES = 512 << 20;
+    private static final long PRELOAD_ROUND_ROWS = 50_000;
     private static final long LEAD_IN_NANOS = Timeline.SECOND_NANOS / 5;
     private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(10);
@@ -101,6 +105,33 @@ final class Run implements AutoCloseable {
         }
         if (shard.index() == 0) {
             storeFaults.apply(target.storeUrl(), workload.storeFaults());
+        }
+    }
+
+    /** Writes rows that no figure counts, but that every later answer and the audit must hold. */
+    void preload(int table, long rowCount) throws InterruptedException {
+        TableLoad load = loads.get(table);
+        List<Source> own = sources.stream()
+                .filter(source -> source.load.equals(load) && source.stream.level() != Level.DURABLE)
+                .toList();
+        for (long done = 0; done < rowCount; done += PRELOAD_ROUND_ROWS) {
+            // No read is due yet.
+            Scoreboard board = new Scoreboard(workload, Timeline.now() + AUDIT_TIMEOUT.toNanos(), 1, log);
+            Writer writer = new Writer(own, board, new Readers(client, loads, board), false, random.split());
+            Token before = load.ledger().token();
+            writer.sendNow(Math.min(PRELOAD_ROUND_ROWS, rowCount - done));
+            load.ledger().awaitAcknowledgments();
+            load.ledger().forgetPositions();
+            for (String stage : load.spec().laterStages()) {
+                if (done > 0 && !stage.equals(Level.DURABLE.label())) {
+                    Deadline.afterMillis(2 * DRAIN_TIMEOUT.toMillis())
+                            .await(client.whenReached(stage, List.of(before), DRAIN_TIMEOUT));
+                }
+            }
+        }
+        if (rowCount > 0) {
+            drain();
+            log.accept(String.format(Locale.ROOT, "Preloaded %,d rows into %s.", rowCount, load.spec().name()));
         }
     }
 

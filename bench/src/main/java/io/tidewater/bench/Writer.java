@@ -22,6 +22,8 @@ final class Writer {
     /** A generator that back pressure has held up may catch up for this long after the end. */
     private static final long GRACE_NANOS = 5 * Timeline.SECOND_NANOS;
 
+    private static final int BULK_BATCH_ROWS = 500;
+
     private final List<Source> sources;
     private final Scoreboard board;
     private final Readers readers;
@@ -70,6 +72,16 @@ final class Writer {
                 send(source, source.nextOutlet(), Math.max(1, source.advance()), Timeline.now())
                         .thenRun(() -> idle.add(source));
             }
+        }
+    }
+
+    /** Sends so many rows at once, in large batches from producers picked at random. */
+    void sendNow(long rowCount) throws InterruptedException {
+        for (long left = rowCount; left > 0; ) {
+            Source source = sources.get(random.nextInt(sources.size()));
+            int count = (int) Math.min(left, Math.min(BULK_BATCH_ROWS, source.load.pool().size()));
+            send(source, source.nextOutlet(), count, Timeline.now());
+            left -= count;
         }
     }
 

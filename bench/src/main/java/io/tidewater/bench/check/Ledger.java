@@ -108,6 +108,11 @@ public final class Ledger {
         return new Reading(this, question, subject, nowMicros, question.tally().pin(floor::snapshot));
     }
 
+    /** Lets go of the positions of acknowledged batches, as a read does. Without reads they would pile up. */
+    public void forgetPositions() {
+        questions.forEach(question -> startReading(question, 0, null, 0).close());
+    }
+
     /** A token for everything acknowledged so far. */
     public Token token() {
         long[] positions = acknowledged.snapshot();

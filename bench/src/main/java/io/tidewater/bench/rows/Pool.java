@@ -61,7 +61,7 @@ public final class Pool {
     }
 
     /** A power of two. */
-    int size() {
+    public int size() {
         return keys.length;
     }
 

@@ -4,15 +4,20 @@ import io.tidewater.query.column.Values;
 import java.util.Arrays;
 
 /**
- * Finds which rows have equal keys by packing each row's keys and its number into one word and radix-sorting the words. That
- * also puts the groups in the order that a piece wants. One thread uses it, again and again.
+ * Finds which rows have equal keys, and puts the groups in the order that a piece wants. Each row's keys and its number are
+ * packed into one word. If the keys lie close together, a bit for each possible key tells their order; otherwise the words
+ * are radix-sorted. One thread uses it, again and again.
  */
 final class RadixGroups {
     private static final int MAX_DIGIT_BITS = 11;
 
+    /** Up to 2 to this power of possible keys for each row, going through a bit for each is quicker than a sort. */
+    private static final int MAX_SPARSENESS_BITS = 5;
+
     private long[] words = new long[0];
     private long[] spare = new long[0];
-    private int[] groupOfRow = new int[0];
+    private int[] rows = new int[0];
+    private int[] groups = new int[0];
     private int[] rowOfGroup = new int[0];
     private int rowCount;
     private int rowBits;
@@ -52,7 +57,8 @@ final class RadixGroups {
         if (words.length < rows) {
             words = new long[rows + rows / 4];
             spare = new long[words.length];
-            groupOfRow = new int[words.length];
+            this.rows = new int[words.length];
+            groups = new int[words.length];
             rowOfGroup = new int[words.length];
         }
         for (int row = 0; row < rows; row++) {
@@ -83,20 +89,56 @@ final class RadixGroups {
     }
 
     void sort() {
+        if (keyBits <= rowBits + MAX_SPARSENESS_BITS) {
+            rankByBits();
+            return;
+        }
         int passes = Math.ceilDiv(keyBits, MAX_DIGIT_BITS);
         for (int pass = 0; pass < passes; pass++) {
             int digitBits = Math.ceilDiv(keyBits, passes);
             sortByDigit(rowBits + pass * digitBits, (1 << digitBits) - 1);
         }
-        count = 0;
+        long[] sorted = words;
+        int shift = rowBits;
+        int group = -1;
         long previous = -1;
         for (int index = 0; index < rowCount; index++) {
-            long key = words[index] >>> rowBits;
-            count += Long.signum(key - previous);
-            int row = (int) words[index] & ((1 << rowBits) - 1);
-            groupOfRow[row] = count - 1;
-            rowOfGroup[count - 1] = row;
+            long key = sorted[index] >>> shift;
+            group += (int) ((previous - key) >>> 63);
+            rows[index] = (int) sorted[index] & ((1 << shift) - 1);
+            groups[index] = group;
+            rowOfGroup[group] = rows[index];
             previous = key;
+        }
+        count = group + 1;
+    }
+
+    /** A row's group is the number of keys below its own that occur. */
+    private void rankByBits() {
+        long[] keys = words;
+        int shift = rowBits;
+        int wordCount = 1 << Math.max(0, keyBits - 6);
+        long[] present = spare.length >= wordCount ? spare : new long[wordCount];
+        int[] before = rows.length >= wordCount ? rows : new int[wordCount];
+        Arrays.fill(present, 0, wordCount, 0);
+        for (int row = 0; row < rowCount; row++) {
+            long key = keys[row] >>> shift;
+            present[(int) (key >>> 6)] |= 1L << key;
+        }
+        count = 0;
+        for (int word = 0; word < wordCount; word++) {
+            before[word] = count;
+            count += Long.bitCount(present[word]);
+        }
+        for (int row = 0; row < rowCount; row++) {
+            long key = keys[row] >>> shift;
+            int word = (int) (key >>> 6);
+            int group = before[word] + Long.bitCount(present[word] & ((1L << key) - 1));
+            groups[row] = group;
+            rowOfGroup[group] = row;
+        }
+        for (int row = 0; row < rowCount; row++) {
+            rows[row] = row;
         }
     }
 
@@ -126,8 +168,13 @@ final class RadixGroups {
         return Arrays.copyOfRange(rowOfGroup, from, to);
     }
 
-    /** By row, its group. Groups are numbered in order, from 0. */
-    int[] ofRows() {
-        return groupOfRow;
+    /** Every row once, in the order that keeps most accesses to the groups' states within the cache. */
+    int[] rows() {
+        return rows;
+    }
+
+    /** The group of each of {@link #rows}. Groups are numbered in order, from 0. */
+    int[] groups() {
+        return groups;
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Rollup} on rows that are all at hand, and gives each group once and in order, or declines. Any thread may call. */
 public final class SortedRollup {
     static final int MAX_ROWS = 1 << 21;
+    private static final int FEW_ROWS = 2_048;
 
     /**
      * The key that groups are ordered by first, in windows, and last. Only this key may have a step.
@@ -30,7 +31,10 @@ public final class SortedRollup {
     private final List<Column> resultColumns;
     private final @Nullable Window window;
 
-    /** A step's arrays are large enough that the collector would give each a region of its own. */
+    /**
+     * A step's arrays are large enough that the collector would give each a region of its own. Reads have few rows and come
+     * between steps, so they leave these alone.
+     */
     private final AtomicReference<@Nullable SoftReference<Run>> idle = new AtomicReference<>();
 
     /** @param resultColumns of the keys' and the measures' types */
@@ -75,15 +79,17 @@ public final class SortedRollup {
         if (rowCount > MAX_ROWS) {
             return false;
         }
-        SoftReference<Run> kept = idle.getAndSet(null);
+        SoftReference<Run> kept = rowCount > FEW_ROWS ? idle.getAndSet(null) : null;
         Run run = kept == null ? null : kept.get();
         run = run == null ? new Run() : run;
         if (!run.group(rows, (int) rowCount) || !run.measure(rows, (int) rowCount)) {
             return false;
         }
         run.write(result);
-        // Only writing clears the measures.
-        idle.set(new SoftReference<>(run));
+        if (rowCount > FEW_ROWS) {
+            // Only writing clears the measures.
+            idle.set(new SoftReference<>(run));
+        }
         return true;
     }
 
@@ -93,7 +99,6 @@ public final class SortedRollup {
         private final Values measured = new Values(true);
         private final RadixGroups groups = new RadixGroups();
         private final Measures measures = new Measures(rollup.measures());
-        private int[] everyRow = new int[0];
 
         boolean group(Columns.Loader<RuntimeException> rows, int rowCount) {
             for (int key = 0; key < keys.size(); key++) {
@@ -138,11 +143,7 @@ public final class SortedRollup {
 
         boolean measure(Columns.Loader<RuntimeException> rows, int rowCount) {
             groups.sort();
-            if (everyRow.length < rowCount) {
-                everyRow = new int[rowCount + rowCount / 4];
-                Arrays.setAll(everyRow, row -> row);
-            }
-            measures.add(Columns.of(rows, measured), everyRow, groups.ofRows(), rowCount, groups.count());
+            measures.add(Columns.of(rows, measured), groups.rows(), groups.groups(), rowCount, groups.count());
             return !measures.mayHaveOverflowed();
         }
 

@@ -68,10 +68,6 @@ final class ScanProtocol {
             },
             in -> new StoredFile(Codecs.TEXT.decode(in), in.readLong(), in.readLong())));
 
-    private static final Codec<List<ColumnBatch>> BATCHES = Codecs.listOf(Codecs.of(
-            (batch, out) -> Codecs.BYTES.encode(batch.bytes().toArray(ValueLayout.JAVA_BYTE), out),
-            in -> ColumnBatch.of(Codecs.BYTES.decode(in))));
-
     private static final Codec<Share> SHARE = Codecs.of(
             (share, out) -> {
                 Codecs.RANGES.encode(share.hot(), out.writeLong(share.id().value()));
@@ -102,7 +98,7 @@ final class ScanProtocol {
         if (page.columns() != null) {
             Codecs.BYTES.encode(Records.toBytes(page.columns()), out);
         }
-        BATCHES.encode(page.batches(), out);
+        Codecs.BATCHES.encode(page.batches(), out);
         End end = page.end();
         out.writeBoolean(end != null);
         if (end != null) {
@@ -115,7 +111,7 @@ final class ScanProtocol {
     private static Page readPage(ByteBuf in) {
         return new Page(
                 in.readBoolean() ? List.of(Records.fromBytes(Codecs.BYTES.decode(in), ResultColumn[].class)) : null,
-                BATCHES.decode(in),
+                Codecs.BATCHES.decode(in),
                 in.readBoolean() ? new End(Codecs.RANGES.decode(in), readTier(in), readTier(in)) : null);
     }
 

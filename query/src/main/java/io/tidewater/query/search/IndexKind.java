@@ -142,12 +142,19 @@ public final class IndexKind implements PieceKind {
                     continue;
                 }
                 // Going through the texts again is quicker than joining many small dictionaries.
-                for (Piece.Block block : piece.blocks()) {
+                for (int block = 0; block < piece.blocks().size(); block++) {
                     ColumnBatch batch = piece.read(block);
                     split.add(batch.column(batch.indexOf(textFieldId)));
                 }
             }
             split.finish();
+        }
+    }
+
+    @Override
+    public void prepare(Piece piece) {
+        if (piece.rowCount() > 0) {
+            Split.of(piece);
         }
     }
 

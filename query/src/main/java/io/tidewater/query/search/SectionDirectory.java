@@ -36,8 +36,7 @@ final class SectionDirectory extends BaseDirectory {
 
     @Override
     public IndexInput openInput(String name, IOContext context) throws NoSuchFileException {
-        return new ByteBuffersIndexInput(
-                new ByteBuffersDataInput(List.of(section(name).asByteBuffer().order(ByteOrder.LITTLE_ENDIAN))), name);
+        return new SectionInput(name, section(name));
     }
 
     private MemorySegment section(String name) throws NoSuchFileException {

@@ -1,5 +1,7 @@
 package io.tidewater.query.stage;
 
+import io.tidewater.core.wire.Codec;
+import io.tidewater.spi.fanout.Codecs;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.core.batch.ColumnBatch;
@@ -12,6 +14,14 @@ import java.util.stream.IntStream;
 /** The least and greatest value of each whole-number, date and time column of some rows. */
 public final class Bounds {
     static final Bounds UNKNOWN = new Bounds(new long[0]);
+
+    static final Codec<Bounds> CODEC = Codecs.of(
+            (bounds, out) -> Arrays.stream(bounds.entries).forEach(out.writeInt(bounds.entries.length)::writeLong),
+            in -> {
+                long[] entries = new long[in.readInt()];
+                Arrays.setAll(entries, _ -> in.readLong());
+                return new Bounds(entries);
+            });
 
     private static final int LOW = 1;
     private static final int HIGH = 2;

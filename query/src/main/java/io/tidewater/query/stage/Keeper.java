@@ -23,7 +23,7 @@ final class Keeper {
     private static final long SETTLE_MILLIS = 1_000;
 
     /** What a keeper shares with the stages beside it. */
-    record Shared(Neighbours parts, SavedPieces saved, Semaphore largeMerges) {}
+    record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Semaphore largeMerges) {}
 
     private final StageId id;
     private final PieceKind kind;
@@ -188,7 +188,13 @@ final class Keeper {
     }
 
     private Manifest.Entry upload(Piece piece) throws IOException {
-        return saved.upload(piece, id.newPieceKey(state.manifest().version()));
+        Manifest.Entry entry = saved.upload(piece, id.newPieceKey(state.manifest().version()));
+        try (Piece cached = saved.open(entry, PieceMaker.workDeadline())) {
+            kind.prepare(cached);
+        } catch (TidewaterException _) {
+            // The cache has no room just now, and the first read will ask again.
+        }
+        return entry;
     }
 
     private long @Nullable [] durable() {

@@ -25,28 +25,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a view or index made of exactly the rows in some position ranges: immutable, on the heap or in a mapped file.
+ * What a view or index made of exactly the rows in some position ranges: immutable, in memory or in a {@link PieceFile}.
  * Any thread may read it while it holds a reference, which it takes with {@link #retain} and gives up with {@link #close}.
- *
- * <p>Bytes are checked against their checksums when they are first read, a column at a time, so that a search does not
- * pay for the texts that it leaves alone.
- *
- * <pre>
- * blocks: column batches, each at a multiple of 8
- * sections: named bytes, such as Lucene's files
- * footer: {@link Footer} in Smile
- * i32 footer length | i32 CRC32C of the footer | i32 format version (1) | "TWPC"
- * </pre>
  */
 public final class Piece implements AutoCloseable {
-    static final int FORMAT_VERSION = 1;
-    static final int MAGIC = 'T' | 'W' << 8 | 'P' << 16 | 'C' << 24;
-    static final int TRAILER_BYTES = 16;
-
     /**
      * Some of a piece's rows. Rows are numbered through the piece, from 0.
      *
-     * @param checksums CRC32C of each of the batch's {@link #part parts}
+     * @param checksums CRC32C of each of the batch's {@link PieceFile#part parts}, in a file
      */
     public record Block(long offset, int sizeBytes, int firstRow, int rowCount, Bounds bounds, int[] checksums) {}
 
@@ -64,99 +50,58 @@ public final class Piece implements AutoCloseable {
             List<Block> blocks,
             Map<String, Section> sections) {}
 
-    private final MemorySegment bytes;
-    private final @Nullable Path file;
-    private final Runnable free;
+    /** Where a piece's blocks are. */
+    interface Body {
+        long sizeBytes();
+
+        /** The caller must not look at the values of other fields, which are not checked. */
+        ColumnBatch read(int block, IntPredicate fields);
+
+        boolean isDamaged();
+
+        void free();
+    }
+
+    private record InMemory(List<ColumnBatch> blocks, long sizeBytes, Runnable release) implements Body {
+        @Override
+        public ColumnBatch read(int block, IntPredicate fields) {
+            return blocks.get(block);
+        }
+
+        @Override
+        public boolean isDamaged() {
+            return false;
+        }
+
+        @Override
+        public void free() {
+            release.run();
+        }
+    }
+
     private final Footer footer;
+    private final Body body;
     private final BlockBounds blockBounds;
+    private final int rowCount;
     private final AtomicInteger references = new AtomicInteger(1);
-    private final Runnable onDamage;
-
-    /** By block, the columns that have passed their check, with the header first. A lost update only repeats one. */
-    private final Map<Long, boolean[]> verified = new ConcurrentHashMap<>();
-
-    private volatile boolean damaged;
-    private volatile boolean isStorable = true;
+    private volatile boolean hasUnwritten;
     private @Nullable Closeable attachment;
 
-    private Piece(MemorySegment bytes, @Nullable Path file, @Nullable Footer known, Runnable free, Runnable onDamage) {
-        this.bytes = bytes;
-        this.file = file;
-        this.free = free;
-        this.onDamage = onDamage;
-        this.footer = known == null ? readFooter() : known;
+    Piece(Footer footer, Body body) {
+        this.footer = footer;
+        this.body = body;
         this.blockBounds = new BlockBounds(footer.blocks());
+        this.rowCount = footer.blocks().stream().mapToInt(Block::rowCount).sum();
     }
 
-    static Piece onHeap(byte[] bytes, Footer footer) {
-        return new Piece(MemorySegment.ofArray(bytes), null, footer, () -> {}, () -> {});
-    }
-
-    /**
-     * @param onDamage runs when some bytes fail their check, before the read fails with UNAVAILABLE
-     * @param known the footer, if the caller has just written it
-     * @param release runs once the file is no longer used, or cannot be read
-     */
-    @SuppressWarnings("MustBeClosedChecker") // The last reference closes the arena.
-    static Piece map(Path file, @Nullable Footer known, Runnable release, Runnable onDamage) {
-        Arena arena = Arena.ofShared();
-        Runnable free = () -> {
-            arena.close();
-            release.run();
-        };
-        try (FileChannel channel = FileChannel.open(file)) {
-            return new Piece(
-                    channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), file, known, free, onDamage);
-        } catch (IOException | RuntimeException e) {
-            free.run();
-            throw e instanceof IOException failure ? new UncheckedIOException(failure) : TidewaterException.from(e);
-        }
-    }
-
-    private Footer readFooter() {
-        long trailer = bytes.byteSize() - TRAILER_BYTES;
-        if (trailer < 0 || bytes.get(ColumnBatch.INT, trailer + 12) != MAGIC) {
-            throw damaged();
-        }
-        if (bytes.get(ColumnBatch.INT, trailer + 8) != FORMAT_VERSION) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A piece was written by a newer release");
-        }
-        int length = bytes.get(ColumnBatch.INT, trailer);
-        if (length < 0 || length > trailer) {
-            throw damaged();
-        }
-        MemorySegment encoded = bytes.asSlice(trailer - length, length);
-        verify(encoded, bytes.get(ColumnBatch.INT, trailer + 4));
-        return Records.fromBytes(encoded.toArray(ValueLayout.JAVA_BYTE), Footer.class);
-    }
-
-    private TidewaterException damaged() {
-        damaged = true;
-        onDamage.run();
-        return new TidewaterException(ErrorCode.UNAVAILABLE, "A piece of a view or index is damaged");
+    /** @param release runs once the blocks are no longer used */
+    static Piece inMemory(Footer footer, List<ColumnBatch> blocks, Runnable release) {
+        long sizeBytes = blocks.stream().mapToLong(ColumnBatch::sizeBytes).sum();
+        return new Piece(footer, new InMemory(blocks, sizeBytes, release));
     }
 
     boolean isDamaged() {
-        return damaged;
-    }
-
-    private void verify(MemorySegment part, int expected) {
-        if (checksum(part) != expected) {
-            throw damaged();
-        }
-    }
-
-    static int checksum(MemorySegment part) {
-        CRC32C crc = new CRC32C();
-        crc.update(part.asByteBuffer());
-        return (int) crc.getValue();
-    }
-
-    /** A batch's parts are its header, which is part 0, and then each column's body. */
-    static MemorySegment part(ColumnBatch batch, int columnCount, int part) {
-        long start = part == 0 ? 0 : batch.column(part - 1).bodyOffset();
-        long end = part == columnCount ? batch.sizeBytes() : batch.column(part).bodyOffset();
-        return batch.bytes().asSlice(start, end - start);
+        return body.isDamaged();
     }
 
     public PositionRanges ranges() {
@@ -180,14 +125,11 @@ public final class Piece implements AutoCloseable {
     }
 
     public long sizeBytes() {
-        return bytes.byteSize();
+        return body.sizeBytes();
     }
 
     public int rowCount() {
-        List<Block> blocks = blocks();
-        return blocks.isEmpty()
-                ? 0
-                : blocks.getLast().firstRow() + blocks.getLast().rowCount();
+        return rowCount;
     }
 
     public List<Block> blocks() {
@@ -195,40 +137,18 @@ public final class Piece implements AutoCloseable {
     }
 
     /** Valid only while the caller holds its reference. */
-    public ColumnBatch read(Block block) {
-        return read(block, _ -> true);
+    public ColumnBatch read(int block) {
+        return body.read(block, _ -> true);
     }
 
     /** The caller must not look at the values of other fields, which are not checked. */
-    ColumnBatch read(Block block, IntPredicate fields) {
-        ColumnBatch batch = new ColumnBatch(bytes.asSlice(block.offset(), block.sizeBytes()));
-        if (file == null) {
-            return batch;
-        }
-        int[] checksums = block.checksums();
-        boolean[] done = verified.computeIfAbsent(block.offset(), _ -> new boolean[checksums.length]);
-        for (int part = 0; part < checksums.length; part++) {
-            if (!done[part] && (part == 0 || fields.test(batch.fieldId(part - 1)))) {
-                try {
-                    verify(part(batch, checksums.length - 1, part), checksums[part]);
-                } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-                    throw damaged();
-                }
-                done[part] = true;
-            }
-        }
-        return batch;
+    ColumnBatch read(int block, IntPredicate fields) {
+        return body.read(block, fields);
     }
 
     /** Each call checks them all. They are valid only while the caller holds its reference. */
     public Map<String, MemorySegment> sections() {
-        Map<String, MemorySegment> slices = new HashMap<>();
-        footer.sections().forEach((name, section) -> {
-            MemorySegment slice = bytes.asSlice(section.offset(), section.sizeBytes());
-            verify(slice, section.checksum());
-            slices.put(name, slice);
-        });
-        return slices;
+        return body instanceof PieceFile file ? file.sections() : Map.of();
     }
 
     /** Something costly that is opened once over the piece's bytes, and closed with it. */
@@ -241,22 +161,17 @@ public final class Piece implements AutoCloseable {
 
     synchronized void attachUnwritten(Closeable onHeap) {
         attachment = onHeap;
-        isStorable = false;
+        hasUnwritten = true;
     }
 
-    /** Whether its bytes are all that there is to it. If not, it is saved only by way of a merge. */
+    /** Whether it is a file, and that is all there is to it. If not, it is saved only by way of a merge. */
     public boolean isStorable() {
-        return isStorable;
+        return body instanceof PieceFile && !hasUnwritten;
     }
 
-    /** Gives the piece's bytes a second name, on the same disk, which outlives it. */
+    /** The piece must be storable. */
     void copyTo(Path target) throws IOException {
-        if (file == null) {
-            Files.write(target, bytes.toArray(ValueLayout.JAVA_BYTE));
-        } else {
-            Files.deleteIfExists(target);
-            Files.createLink(target, file);
-        }
+        ((PieceFile) body).linkTo(target);
     }
 
     /** The caller must know that someone still holds a reference. */
@@ -273,7 +188,7 @@ public final class Piece implements AutoCloseable {
             try {
                 closeAttachment();
             } finally {
-                free.run();
+                body.free();
             }
         }
     }

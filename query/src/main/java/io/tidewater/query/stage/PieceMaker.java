@@ -21,10 +21,12 @@ final class PieceMaker {
     private final long tableId;
     private final PieceKind kind;
     private final Neighbours parts;
+    private final Slabs slabs;
     private final LongAdder builtBytes;
     private final LongAdder mergedBytes;
 
-    PieceMaker(long tableId, PieceKind kind, Neighbours parts) {
+    PieceMaker(long tableId, PieceKind kind, Neighbours parts, Slabs slabs) {
+        this.slabs = slabs;
         this.tableId = tableId;
         this.kind = kind;
         this.parts = parts;
@@ -93,6 +95,6 @@ final class PieceMaker {
     }
 
     private PieceWriter writer(TableDefinition table, boolean isForStore) {
-        return new PieceWriter(kind.pieceColumns(table), parts.cache()::scratchFile, isForStore);
+        return new PieceWriter(kind.pieceColumns(table), parts.cache()::scratchFile, isForStore ? null : slabs);
     }
 }

@@ -44,7 +44,7 @@ final class PieceScan {
             }
             candidates = candidates == null ? finder.find(piece) : candidates;
             if (picker.begin(block.firstRow(), block.rowCount(), candidates)) {
-                ColumnBatch batch = piece.read(block, this::isRead);
+                ColumnBatch batch = piece.read(nextBlock - 1, this::isRead);
                 picker.filter(batch, block.bounds());
                 if (only != null) {
                     picker.keepOnly(batch, only);

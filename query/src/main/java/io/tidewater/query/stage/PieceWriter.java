@@ -1,5 +1,8 @@
 package io.tidewater.query.stage;
 
+import java.util.Arrays;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -26,13 +29,20 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one {@link Piece}: rows first, then sections. A small one stays on the heap. One thread uses it. */
+/**
+ * Writes one {@link Piece}: rows first, then sections. One that is not for the store stays in memory while it is small, has
+ * no sections and the node has room. One thread uses it.
+ */
 public final class PieceWriter implements AutoCloseable {
     /** DuckDB's vector size, and few enough rows that scanning a whole block for one group takes microseconds. */
     static final int BLOCK_ROWS = 2_048;
 
     private static final int BLOCK_BYTES = 4 << 20;
     private static final int MAX_HEAP_BYTES = 256 << 10;
+    private static final int MAX_MEMORY_BYTES = 32 << 20;
+
+    /** The kernel's work for each write would otherwise be a good part of the whole. */
+    private static final int BUFFER_BYTES = 256 << 10;
 
     /** Writes a section's bytes, and leaves the stream open. */
     public interface Content {
@@ -41,29 +51,36 @@ public final class PieceWriter implements AutoCloseable {
 
     private final List<Column> columns;
     private final Supplier<Path> scratch;
+    private final @Nullable Slabs slabs;
     private final BatchBuilder block;
     private final List<Piece.Block> blocks = new ArrayList<>();
     private final Map<String, Piece.Section> sections = new LinkedHashMap<>();
-    private final Output output = new Output();
-    private final boolean isForStore;
+    private final List<ColumnBatch> inMemory = new ArrayList<>();
+    private final List<MemorySegment> taken = new ArrayList<>();
+    private long slabBytesUsed = Slabs.SLAB_BYTES;
+    private @Nullable Output output;
     private @Nullable Closeable attachment;
+    private long sizeBytes;
     private int writtenRows;
 
-    /** @param scratch gives a new path on a local disk for each call */
-    public PieceWriter(List<Column> columns, Supplier<Path> scratch, boolean isForStore) {
-        this.isForStore = isForStore;
+    /**
+     * @param scratch gives a new path on a local disk for each call
+     * @param slabs null for a piece that is for the store
+     */
+    public PieceWriter(List<Column> columns, Supplier<Path> scratch, @Nullable Slabs slabs) {
         this.columns = columns;
         this.scratch = scratch;
+        this.slabs = slabs;
         this.block = new BatchBuilder(columns);
     }
 
     /** Whether the piece must be {@link Piece#isStorable storable}. */
     public boolean isForStore() {
-        return isForStore;
+        return slabs == null;
     }
 
     public long sizeBytes() {
-        return output.position + block.sizeBytes();
+        return sizeBytes + block.sizeBytes();
     }
 
     /** Gives the piece an {@link Piece#attachment attachment} that its bytes do not hold. */
@@ -77,7 +94,10 @@ public final class PieceWriter implements AutoCloseable {
 
     /** Adds a statement's result, whose columns stand in the piece's order. */
     public void addInOrder(ColumnBatch rows) {
-        if (block.rowCount() == 0 && rows.rowCount() == BLOCK_ROWS && hasOwnColumns(rows)) {
+        // A batch that is at least half a block stays as it is, which spares a copy of each value.
+        boolean isLarge = rows.rowCount() >= BLOCK_ROWS / 2 || rows.sizeBytes() >= BLOCK_BYTES / 2;
+        if (isLarge && rows.rowCount() <= BLOCK_ROWS && hasOwnColumns(rows)) {
+            endBlock();
             writeBlock(rows);
             return;
         }
@@ -95,6 +115,10 @@ public final class PieceWriter implements AutoCloseable {
 
     /** Adds every row of another piece, which may have been made under an older schema. */
     public void addAll(Piece source) {
+        if (source.rowCount() > 0 && source.read(0).columnCount() == columns.size() && hasOwnColumns(source.read(0))) {
+            IntStream.range(0, source.blocks().size()).mapToObj(source::read).forEach(this::addInOrder);
+            return;
+        }
         Picker everything = new Picker(new Selection(columns, List.of(), List.of(), Expiry.NONE, null));
         PieceScan scan = new PieceScan(source, 0, null, everything, Finder.ALL);
         BatchBuilder rows = new BatchBuilder(columns);
@@ -105,10 +129,11 @@ public final class PieceWriter implements AutoCloseable {
 
     public void addSection(String name, Content content) throws IOException {
         endBlock();
-        long offset = output.position;
+        Output out = output();
+        long offset = out.position;
         CRC32C crc = new CRC32C();
-        content.writeTo(new CheckedOutputStream(output, crc));
-        sections.put(name, new Piece.Section(offset, output.position - offset, (int) crc.getValue()));
+        content.writeTo(new CheckedOutputStream(out, crc));
+        sections.put(name, new Piece.Section(offset, out.position - offset, (int) crc.getValue()));
     }
 
     /** See {@link Piece.Footer}. The caller owns the piece. */
@@ -117,30 +142,34 @@ public final class PieceWriter implements AutoCloseable {
         Bounds bounds =
                 blocks.stream().map(Piece.Block::bounds).reduce(Bounds::union).orElse(Bounds.UNKNOWN);
         Piece.Footer footer = new Piece.Footer(ranges, floorMicros, lastFieldId, bounds, blocks, sections);
-        byte[] encoded = Records.toBytes(footer);
-        output.write(encoded);
-        output.write(ByteBuffer.allocate(Piece.TRAILER_BYTES)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(encoded.length)
-                .putInt(Piece.checksum(MemorySegment.ofArray(encoded)))
-                .putInt(Piece.FORMAT_VERSION)
-                .putInt(Piece.MAGIC)
-                .array());
-        Piece piece = open(footer);
+        Piece piece = slabs == null || output != null ? finishFile(footer) : finishInMemory(footer, slabs);
         if (attachment != null) {
             piece.attachUnwritten(attachment);
         }
         return piece;
     }
 
-    private Piece open(Piece.Footer footer) throws IOException {
-        Path file = output.file;
-        if (file == null) {
-            return Piece.onHeap(output.heap.toByteArray(), footer);
-        }
-        output.target.close();
-        output.file = null;
-        return Piece.map(file, footer, () -> delete(file), () -> {});
+    private Piece finishInMemory(Piece.Footer footer, Slabs from) {
+        List<MemorySegment> own = List.copyOf(taken);
+        taken.clear();
+        return Piece.inMemory(footer, inMemory, () -> from.giveBack(own));
+    }
+
+    private Piece finishFile(Piece.Footer footer) throws IOException {
+        Output out = output();
+        byte[] encoded = Records.toBytes(footer);
+        out.write(encoded);
+        out.write(ByteBuffer.allocate(PieceFile.TRAILER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(encoded.length)
+                .putInt(PieceFile.checksum(MemorySegment.ofArray(encoded)))
+                .putInt(PieceFile.FORMAT_VERSION)
+                .putInt(PieceFile.MAGIC)
+                .array());
+        out.close();
+        output = null;
+        Path file = out.file;
+        return PieceFile.map(file, footer, () -> delete(file), () -> {});
     }
 
     private void endBlock() {
@@ -156,28 +185,74 @@ public final class PieceWriter implements AutoCloseable {
     }
 
     private void writeBlock(ColumnBatch rows) {
-        int[] checksums = IntStream.rangeClosed(0, columns.size())
-                .map(part -> Piece.checksum(Piece.part(rows, columns.size(), part)))
-                .toArray();
-        blocks.add(new Piece.Block(
-                output.position, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
+        int[] checksums = new int[columns.size() + 1];
+        blocks.add(new Piece.Block(sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
+        sizeBytes += padded(rows);
+        ColumnBatch kept = output == null ? keep(rows) : null;
+        if (kept != null) {
+            inMemory.add(kept);
+            return;
+        }
         try {
-            output.write(rows.bytes().toArray(ValueLayout.JAVA_BYTE));
-            if (output.position % 8 != 0) {
-                output.write(new byte[(int) (-output.position & 7)]);
-            }
+            write(rows, checksums, output());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    private static int padded(ColumnBatch rows) {
+        return (rows.sizeBytes() + 7) & -8;
+    }
+
+    /** A copy in memory, or null if the piece must go to a file. */
+    private @Nullable ColumnBatch keep(ColumnBatch rows) {
+        if (slabs == null || sizeBytes > MAX_MEMORY_BYTES || rows.sizeBytes() > Slabs.SLAB_BYTES) {
+            return null;
+        }
+        if (sizeBytes <= MAX_HEAP_BYTES) {
+            return ColumnBatch.of(rows.bytes().toArray(ValueLayout.JAVA_BYTE));
+        }
+        if (slabBytesUsed + rows.sizeBytes() > Slabs.SLAB_BYTES) {
+            MemorySegment slab = slabs.take();
+            if (slab == null) {
+                return null;
+            }
+            taken.add(slab);
+            slabBytesUsed = 0;
+        }
+        MemorySegment copy = taken.getLast().asSlice(slabBytesUsed, rows.sizeBytes());
+        slabBytesUsed += padded(rows);
+        return new ColumnBatch(copy.copyFrom(rows.bytes()));
+    }
+
+    /** The first call starts the file with the blocks so far. */
+    private Output output() throws IOException {
+        if (output == null) {
+            output = new Output(scratch.get());
+            for (int number = 0; number < inMemory.size(); number++) {
+                write(inMemory.get(number), blocks.get(number).checksums(), output);
+            }
+        }
+        return output;
+    }
+
+    private void write(ColumnBatch rows, int[] checksums, Output out) throws IOException {
+        Arrays.setAll(checksums, part -> PieceFile.checksum(PieceFile.part(rows, columns.size(), part)));
+        out.write(rows.bytes());
+        out.write(new byte[padded(rows) - rows.sizeBytes()]);
+    }
+
     /** Removes what an unfinished piece has left on disk. */
     @Override
     public void close() throws IOException {
-        if (output.file != null) {
+        if (slabs != null) {
+            slabs.giveBack(taken);
+            taken.clear();
+        }
+        if (output != null) {
             try {
-                output.target.close();
+                output.channel.close();
             } finally {
                 delete(output.file);
             }
@@ -192,13 +267,16 @@ public final class PieceWriter implements AutoCloseable {
         }
     }
 
-    private final class Output extends OutputStream {
-        final ByteArrayOutputStream heap = new ByteArrayOutputStream();
-        OutputStream target = heap;
+    private static final class Output extends OutputStream {
+        final Path file;
+        final FileChannel channel;
+        private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         long position;
 
-        @Nullable
-        Path file;
+        Output(Path file) throws IOException {
+            this.file = file;
+            this.channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+        }
 
         @Override
         public void write(int value) throws IOException {
@@ -207,13 +285,34 @@ public final class PieceWriter implements AutoCloseable {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            if (file == null && position + length > MAX_HEAP_BYTES) {
-                file = scratch.get();
-                target = Files.newOutputStream(file);
-                heap.writeTo(target);
+            write(MemorySegment.ofArray(bytes).asSlice(offset, length));
+        }
+
+        void write(MemorySegment bytes) throws IOException {
+            for (long done = 0; done < bytes.byteSize(); ) {
+                int length = (int) Math.min(buffer.remaining(), bytes.byteSize() - done);
+                MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, done, buffer.array(), buffer.position(), length);
+                buffer.position(buffer.position() + length);
+                done += length;
+                if (!buffer.hasRemaining()) {
+                    drain();
+                }
             }
-            target.write(bytes, offset, length);
-            position += length;
+            position += bytes.byteSize();
+        }
+
+        private void drain() throws IOException {
+            for (buffer.flip(); buffer.hasRemaining(); ) {
+                channel.write(buffer);
+            }
+            buffer.clear();
+        }
+
+        @Override
+        public void close() throws IOException {
+            try (channel) {
+                drain();
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.query.stage;
 
+import io.tidewater.spi.fanout.Codecs;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
@@ -65,9 +66,50 @@ final class ReadProtocol {
     /** Newer than any manifest: the node reads what it can, however old the plan. */
     static final long FINAL_PLAN = Long.MAX_VALUE;
 
+    private static final Codec<List<Manifest.Entry>> ENTRIES = Codecs.listOf(Codecs.of(
+            (entry, out) -> {
+                Codecs.TEXT.encode(entry.key(), out);
+                Codecs.TEXT.encode(entry.writer(), out.writeLong(entry.sizeBytes()));
+                Bounds.CODEC.encode(entry.bounds(), out);
+            },
+            in -> new Manifest.Entry(
+                    Codecs.TEXT.decode(in), in.readLong(), Codecs.TEXT.decode(in), Bounds.CODEC.decode(in))));
+
+    private static final Codec<Share> SHARE = Codecs.of(
+            (share, out) -> {
+                Codecs.RANGES.encode(share.tail, out);
+                ENTRIES.encode(share.saved, out);
+                out.writeInt(share.firstBlock);
+            },
+            in -> new Share(Codecs.RANGES.decode(in), ENTRIES.decode(in), in.readInt()));
+
+    private static final Codec<Page> PAGE = Codecs.of(
+            (page, out) -> {
+                Codecs.BATCHES.encode(page.rows, out);
+                out.writeBoolean(page.progress != null);
+                if (page.progress != null) {
+                    Codecs.RANGES.encode(page.progress.left, out);
+                    out.writeInt(page.progress.savedDone).writeInt(page.progress.nextBlock);
+                }
+                out.writeLong(page.cursor);
+            },
+            in -> new Page(
+                    Codecs.BATCHES.decode(in),
+                    in.readBoolean() ? new Progress(Codecs.RANGES.decode(in), in.readInt(), in.readInt()) : null,
+                    in.readLong()));
+
+    private static final Codec<Opened> OPENED = Codecs.of(
+            (opened, out) -> {
+                out.writeLong(opened.manifestVersion).writeBoolean(opened.first != null);
+                if (opened.first != null) {
+                    PAGE.encode(opened.first, out);
+                }
+            },
+            in -> new Opened(in.readLong(), in.readBoolean() ? PAGE.decode(in) : null));
+
     static final GroupMethod<Plan, Share, Opened> OPEN =
-            new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), Codec.of(Share.class), Codec.of(Opened.class));
-    static final Method<Cursor, Page> NEXT = Method.of(611, "read on", Method.Lane.BULK, Cursor.class, Page.class);
+            new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), SHARE, OPENED);
+    static final Method<Cursor, Page> NEXT = new Method<>(611, "read on", Method.Lane.BULK, Codec.of(Cursor.class), PAGE);
     static final Method<Cursor, Empty> CLOSE = Method.of(612, "end read", Method.Lane.BULK, Cursor.class, Empty.class);
 
     private ReadProtocol() {}

@@ -76,7 +76,7 @@ final class SavedPieces implements AutoCloseable {
                     ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
         }
         FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
-        Piece piece = Piece.map(lease.path(), null, lease::close, () -> {
+        Piece piece = PieceFile.map(lease.path(), null, lease::close, () -> {
             if (lease.fetchedBytes() > 0) {
                 damagedInStore.add(entry.key());
             }

@@ -3,7 +3,6 @@ package io.tidewater.query.stage;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.query.scan.Patience;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;

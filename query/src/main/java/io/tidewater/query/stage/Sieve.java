@@ -1,5 +1,6 @@
 package io.tidewater.query.stage;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,26 +46,35 @@ final class Sieve {
 
     Sieve(Selection selection) {
         for (ColumnFilter filter : selection.filters()) {
-            List<Object> values = new ArrayList<>(filter.anyOf());
-            Stream.of(filter.lower(), filter.upper()).filter(Objects::nonNull).forEach(values::add);
-            if (values.isEmpty() || !values.stream().allMatch(Long.class::isInstance)) {
+            Span span = spanOf(filter);
+            if (span == null) {
                 others.add(filter);
-                continue;
+            } else {
+                spans.add(span.anyOf.length > 0 ? 0 : spans.size(), span);
             }
-            long[] anyOf =
-                    filter.anyOf().stream().mapToLong(Long.class::cast).sorted().toArray();
-            long low = filter.lower() instanceof Long lower ? lower : Long.MIN_VALUE;
-            long high = filter.upper() instanceof Long upper ? upper : Long.MAX_VALUE;
-            if (anyOf.length > 0) {
-                low = Math.max(low, anyOf[0]);
-                high = Math.min(high, anyOf[anyOf.length - 1]);
-            }
-            spans.add(anyOf.length > 0 ? 0 : spans.size(), new Span(filter.fieldId(), low, high, anyOf, false));
         }
         Expiry expiry = selection.expiry();
         if (!expiry.equals(Expiry.NONE)) {
             spans.add(new Span(expiry.fieldId(), expiry.lowestKept(), Long.MAX_VALUE, new long[0], true));
         }
+    }
+
+    private static @Nullable Span spanOf(ColumnFilter filter) {
+        long low = filter.lower() instanceof Long lower ? lower : Long.MIN_VALUE;
+        long high = filter.upper() instanceof Long upper ? upper : Long.MAX_VALUE;
+        long[] anyOf = new long[filter.anyOf().size()];
+        if (anyOf.length == 0) {
+            boolean isWhole = filter.lower() instanceof Long || filter.upper() instanceof Long;
+            return isWhole ? new Span(filter.fieldId(), low, high, anyOf, false) : null;
+        }
+        for (int index = 0; index < anyOf.length; index++) {
+            if (!(filter.anyOf().get(index) instanceof Long value)) {
+                return null;
+            }
+            anyOf[index] = value;
+        }
+        Arrays.sort(anyOf);
+        return new Span(filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
     }
 
     /** False only if no row within the bounds is wanted. */

@@ -74,7 +74,7 @@ final class Stage implements CatchUp.Listener, AutoCloseable {
                 .metrics()
                 .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
         this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
-        PieceMaker maker = new PieceMaker(tableId, kind, parts);
+        PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         History history = new History(kind, maker, parts);
         this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
         Follower follower = new Follower(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs a {@link Stage} on this node for each view and index that the cluster defines. */
 public final class StageService implements DerivedStages, AutoCloseable {
     private static final long SWEEP_DELAY_MILLIS = 1_000;
+    private static final long TRIM_MILLIS = 60_000;
+
+    /** Unsaved pieces may take this part of the node's memory. Beyond it they go to files. */
+    private static final int MEMORY_DIVISOR = 8;
 
     /** @param stages by the ID of their definition */
     private record Table(TablePlacement placement, Map<Long, Stage> stages) {}
@@ -33,6 +37,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final PieceReader reader;
     private final Sweeper sweeper;
     private final Duty sweeping;
+    private final Duty trimming;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
     private volatile Map<Long, Table> tables = Map.of();
@@ -45,7 +50,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.parts = parts;
         this.bindings = bindings;
         Semaphore largeMerges = new Semaphore(Math.max(1, parts.node().cores() / 4), true);
-        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), largeMerges);
+        Slabs slabs = new Slabs(parts.node().memoryBytes() / MEMORY_DIVISOR);
+        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, largeMerges);
+        this.trimming = new Duty("Freeing the memory of pieces", workers, TRIM_MILLIS, () -> slabs.trim() ? 0 : Duty.SLEEP);
         this.reader = new PieceReader(parts, this::find);
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
@@ -124,7 +131,10 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 long[] reached = stage == null
                         ? new long[table.partitionCount()]
                         : stage.state().reached();
-                Runnable announce = () -> listeners.forEach(listener -> listener.accept(table.id()));
+                Runnable announce = () -> {
+ trimming.wake();
+ listeners.forEach(listener -> listener.accept(table.id()));
+};
                 stage = new Stage(table.id(), binding, reached, shared, workers, announce);
             }
             stages.put(binding.id(), stage);
@@ -198,6 +208,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
             tables = Map.of();
         }
         sweeping.close();
+        trimming.close();
         workers.close();
         shared.saved().close();
     }

@@ -19,8 +19,8 @@ public final class StageSettings {
             "How long a replaced piece of a view or search index stays in the store, at least, for queries that are reading it.");
     static final Setting<Long> OPEN_BYTES = Setting.bytes(
             "view.open_bytes",
-            "3GiB",
-            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. They never hold more than half.");
+            "64GiB",
+            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. It is at most half of the cache. They never hold more than half.");
 
     public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, DELETE_AFTER, OPEN_BYTES);
 

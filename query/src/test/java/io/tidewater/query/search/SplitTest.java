@@ -1,5 +1,6 @@
 package io.tidewater.query.search;
 
+import io.tidewater.query.stage.Slabs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
@@ -229,6 +230,6 @@ class SplitTest {
 
     private PieceWriter writer(boolean isForStore) {
         return new PieceWriter(
-                COLUMNS, () -> directory.resolve(UUID.randomUUID().toString()), isForStore);
+                COLUMNS, () -> directory.resolve(UUID.randomUUID().toString()), isForStore ? null : new Slabs(0));
     }
 }

@@ -79,7 +79,7 @@ class ChainTest {
 
     private static Piece piece(int partition, long after, long through) {
         PositionRanges ranges = PositionRanges.of(partition, after, through);
-        return Piece.onHeap(
-                new byte[8], new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of()));
+        Piece.Footer footer = new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of());
+        return Piece.inMemory(footer, List.of(), () -> {});
     }
 }

@@ -66,8 +66,7 @@ class HandoverTest {
     private void append(long... through) {
         PositionRanges ranges = PositionRanges.between(state.ends(), through);
         state.append(
-                Piece.onHeap(
-                        new byte[8], new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of())),
+                Piece.inMemory(new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of()), List.of(), () -> {}),
                 0);
     }
 

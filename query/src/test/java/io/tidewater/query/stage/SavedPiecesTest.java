@@ -26,7 +26,7 @@ class SavedPiecesTest {
     @Test
     void piecesKeptBetweenQueriesNeverKeepOthersOutOfTheCache() throws IOException {
         Path file = directory.resolve("piece");
-        try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> file, true);
+        try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> directory.resolve("scratch"), null);
                 Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Cut.NO_FLOOR, 0)) {
             piece.copyTo(file);
         }

@@ -1,5 +1,7 @@
 package io.tidewater.query.view;
 
+import java.util.stream.IntStream;
+import io.tidewater.query.stage.Slabs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
@@ -63,6 +65,9 @@ class ViewKindTest {
 
     private final Deadline deadline = Deadline.afterMillis(60_000);
     private final Random random = new Random(1);
+    /** Enough for some of the large pieces, so that others go to files. */
+    private final Slabs slabs = new Slabs(8 << 20);
+
     private TableDefinition table;
     private ViewKind kind;
 
@@ -209,7 +214,7 @@ class ViewKindTest {
         return new PieceWriter(
                 kind.pieceColumns(table),
                 () -> directory.resolve(UUID.randomUUID().toString()),
-                true);
+                slabs);
     }
 
     private List<List<Object>> finish(Piece piece) {
@@ -217,7 +222,7 @@ class ViewKindTest {
     }
 
     private Input rowsOf(Piece piece) {
-        List<ColumnBatch> blocks = piece.blocks().stream().map(piece::read).toList();
+        List<ColumnBatch> blocks = IntStream.range(0, piece.blocks().size()).mapToObj(piece::read).toList();
         return new Input.Batches(Results.columnsOf(kind.pieceColumns(table)), blocks);
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.spi.fanout;
 
+import io.tidewater.core.batch.ColumnBatch;
+import java.lang.foreign.ValueLayout;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.PositionRanges;
@@ -43,6 +45,10 @@ public final class Codecs {
                 }
                 return ranges.build();
             });
+
+    public static final Codec<List<ColumnBatch>> BATCHES = listOf(of(
+            (batch, out) -> BYTES.encode(batch.bytes().toArray(ValueLayout.JAVA_BYTE), out),
+            in -> ColumnBatch.of(BYTES.decode(in))));
 
     private Codecs() {}
 

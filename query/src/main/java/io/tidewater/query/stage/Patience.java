@@ -1,4 +1,4 @@
-package io.tidewater.query.scan;
+package io.tidewater.query.stage;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * Waits for a reply that another node could give instead. A busy node may take until the deadline. A frozen one is given
  * up without the controller's word, which may come late or, with no quorum, never.
  */
-public final class Patience {
+final class Patience {
     private static final long CHECK_MILLIS = 50;
     /** As long as the log's replicas wait for each other. */
     private static final long MAX_SILENCE_MILLIS = 1_000;
@@ -20,7 +20,7 @@ public final class Patience {
     private Patience() {}
 
     /** Fails with UNAVAILABLE once the node is frozen or no longer {@code running}. */
-    public static <T> T await(
+    static <T> T await(
             Peers peers, String node, CompletableFuture<T> reply, Deadline deadline, BooleanSupplier running) {
         // A short deadline must leave time to ask elsewhere.
         long limitMillis = Math.min(MAX_SILENCE_MILLIS, deadline.remainingMillis() / 4);
@@ -36,12 +36,8 @@ public final class Patience {
                 }
             }
             if (!running.getAsBoolean() || peers.silentMillis(node) > limitMillis) {
-                throw silenceOf(node);
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node));
             }
         }
-    }
-
-    static TidewaterException silenceOf(String node) {
-        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node));
     }
 }

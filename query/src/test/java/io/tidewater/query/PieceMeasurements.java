@@ -1,0 +1,136 @@
+package io.tidewater.query;
+
+import java.util.UUID;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.tidewater.core.batch.BatchBuilder;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.query.engine.DuckEngine;
+import io.tidewater.query.stage.Expiry;
+import java.nio.file.Files;
+import io.tidewater.spi.log.HotBatch;
+import java.io.IOException;
+import org.apache.lucene.util.IOUtils;
+import io.tidewater.query.engine.Input;
+import java.util.List;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.nio.file.Path;
+import io.tidewater.query.stage.Piece;
+import io.tidewater.query.stage.PieceKind;
+import io.tidewater.query.stage.PieceWriter;
+import io.tidewater.core.PositionRanges;
+import java.util.Random;
+import io.tidewater.query.stage.Slabs;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.query.search.IndexKind;
+import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.view.ViewKind;
+
+/** Prints the CPU time of making and merging pieces, in steps like one node's of a busy cluster. Run it with the test class path. */
+public final class PieceMeasurements {
+    private static final long MINUTE_MICROS = 60_000_000;
+    private static final int STEPS = 100;
+    private static final int ROUNDS = 7;
+
+    private final Slabs slabs = new Slabs(512 << 20);
+    private final Random random = new Random(1);
+    private final TableDefinition table = Readings.table(1, 0, List.of(Readings.PER_MINUTE), List.of(Readings.INDEX));
+    private final Path directory;
+
+    private PieceMeasurements(Path directory) {
+        this.directory = directory;
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        Path directory = Files.createTempDirectory("pieces");
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                DuckEngine engine = new DuckEngine(node.context())) {
+            PieceMeasurements run = new PieceMeasurements(directory);
+            PieceKind view = ViewKind.bind(run.table, Readings.PER_MINUTE, engine, new ViewCompiler(engine))
+                    .kind();
+            run.print("late rows", view, () -> run.readings(17, 5_000, 14 * 96, 15 * MINUTE_MICROS, 650));
+            run.print("live rows", view, () -> run.readings(320, 125, 2_000, 1_000, 133));
+            run.print("notes", IndexKind.bind(Readings.INDEX, engine).kind(), run::notes);
+        } finally {
+            IOUtils.rm(directory);
+        }
+    }
+
+    private void print(String name, PieceKind kind, Supplier<List<HotBatch>> step) throws IOException {
+        List<List<HotBatch>> steps = Stream.generate(step).limit(STEPS).toList();
+        double rows = steps.stream().flatMap(List::stream).mapToLong(HotBatch::rowCount).sum();
+        long[][] nanos = new long[3][ROUNDS];
+        for (int round = 0; round < ROUNDS; round++) {
+            long start = cpuNanos();
+            List<Piece> pieces = new ArrayList<>();
+            for (List<HotBatch> batches : steps) {
+                try (PieceWriter out = writer(kind, slabs)) {
+                    Input input = new Input.TableRows(kind.inputColumns(table), batches, List.of(), null);
+                    kind.build(input, table, out, Deadline.afterMillis(60_000));
+                    pieces.add(out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0));
+                }
+            }
+            long built = cpuNanos();
+            try (Piece saved = merge(kind, pieces)) {
+                pieces.forEach(Piece::close);
+                long merged = cpuNanos();
+                merge(kind, Collections.nCopies(6, saved)).close();
+                nanos[0][round] = built - start;
+                nanos[1][round] = merged - built;
+                nanos[2][round] = (cpuNanos() - merged) / 6;
+            }
+        }
+        Arrays.stream(nanos).forEach(Arrays::sort);
+        System.out.printf(
+                "%s, ns a row: steps %.0f, merge to save %.0f, merge of saved %.0f%n",
+                name, nanos[0][ROUNDS / 2] / rows, nanos[1][ROUNDS / 2] / rows, nanos[2][ROUNDS / 2] / rows);
+    }
+
+    private Piece merge(PieceKind kind, List<Piece> pieces) throws IOException {
+        try (PieceWriter out = writer(kind, null)) {
+            kind.merge(pieces, Expiry.NONE, out, Deadline.afterMillis(60_000));
+            return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0);
+        }
+    }
+
+    private PieceWriter writer(PieceKind kind, Slabs memory) {
+        return new PieceWriter(kind.pieceColumns(table), () -> directory.resolve(UUID.randomUUID().toString()), memory);
+    }
+
+    private List<HotBatch> readings(int batchCount, int rowCount, int times, long gapMicros, int feeders) {
+        BatchBuilder rows = new BatchBuilder(Readings.COLUMNS.subList(0, 3));
+        return Stream.generate(() -> {
+                    for (int row = 0; row < rowCount; row++) {
+                        rows.column(0).addLong(Readings.NOW_MICROS - gapMicros * random.nextInt(times));
+                        rows.column(1).addInt(3 * random.nextInt(feeders));
+                        rows.column(2).add(random.nextInt(500) == 0 ? null : random.nextInt(1_000));
+                    }
+                    return new HotBatch(0, 1, rows.build(), 0, rowCount);
+                })
+                .limit(batchCount)
+                .toList();
+    }
+
+    /** Of 5 to 200 words, from a vocabulary of 20,000 in which a word's frequency falls with its rank. */
+    private List<HotBatch> notes() {
+        BatchBuilder rows = new BatchBuilder(Readings.COLUMNS);
+        for (int row = 0; row < 167; row++) {
+            String note = random.doubles(random.nextInt(5, 201))
+                    .mapToObj(draw -> Integer.toString(7_919 * (int) Math.pow(20_000, draw), Character.MAX_RADIX))
+                    .collect(Collectors.joining(" "));
+            rows.addRow(Readings.NOW, 1, 1, note);
+        }
+        return List.of(new HotBatch(0, 1, rows.build(), 0, 167));
+    }
+
+    private static long cpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+}
