@@ -1,8 +1,5 @@
 package io.tidewater.bench;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
@@ -11,7 +8,10 @@ import io.tidewater.bench.workload.WorkloadFile;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -124,7 +124,8 @@ public abstract class BenchCommand implements Callable<Integer> {
             log.accept("Tables: "
                     + run.workload().tables().stream().map(TableSpec::name).toList());
             for (int index = 0; index < workload.tables().size(); index++) {
-                run.preload(index, preload.getOrDefault(workload.tables().get(index).name(), 0L) / shard.count());
+                run.preload(
+                        index, preload.getOrDefault(workload.tables().get(index).name(), 0L) / shard.count());
             }
             if (warmupSeconds > 0) {
                 warmupRows = run.load(warmupSeconds, isClosedLoop(), line -> log.accept("warm-up " + line))

@@ -1,8 +1,5 @@
 package io.tidewater.bench;
 
-import io.tidewater.core.Level;
-import java.util.Locale;
-import io.tidewater.core.Token;
 import io.tidewater.bench.check.Ledger;
 import io.tidewater.bench.check.Question;
 import io.tidewater.bench.check.Verdict;
@@ -13,10 +10,13 @@ import io.tidewater.bench.workload.Workload;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -131,7 +131,11 @@ final class Run implements AutoCloseable {
         }
         if (rowCount > 0) {
             drain();
-            log.accept(String.format(Locale.ROOT, "Preloaded %,d rows into %s.", rowCount, load.spec().name()));
+            log.accept(String.format(
+                    Locale.ROOT,
+                    "Preloaded %,d rows into %s.",
+                    rowCount,
+                    load.spec().name()));
         }
     }
 

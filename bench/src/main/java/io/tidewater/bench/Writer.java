@@ -79,7 +79,8 @@ final class Writer {
     void sendNow(long rowCount) throws InterruptedException {
         for (long left = rowCount; left > 0; ) {
             Source source = sources.get(random.nextInt(sources.size()));
-            int count = (int) Math.min(left, Math.min(BULK_BATCH_ROWS, source.load.pool().size()));
+            int count = (int)
+                    Math.min(left, Math.min(BULK_BATCH_ROWS, source.load.pool().size()));
             send(source, source.nextOutlet(), count, Timeline.now());
             left -= count;
         }

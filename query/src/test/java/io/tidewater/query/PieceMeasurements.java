@@ -1,37 +1,37 @@
 package io.tidewater.query;
 
-import java.util.UUID;
-import io.tidewater.spi.testing.LoopbackNode;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.tidewater.core.batch.BatchBuilder;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.query.engine.DuckEngine;
-import io.tidewater.query.stage.Expiry;
-import java.nio.file.Files;
-import io.tidewater.spi.log.HotBatch;
-import java.io.IOException;
-import org.apache.lucene.util.IOUtils;
 import io.tidewater.query.engine.Input;
-import java.util.List;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import java.nio.file.Path;
+import io.tidewater.query.search.IndexKind;
+import io.tidewater.query.sql.plan.ViewCompiler;
+import io.tidewater.query.stage.Expiry;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceKind;
 import io.tidewater.query.stage.PieceWriter;
-import io.tidewater.core.PositionRanges;
-import java.util.Random;
 import io.tidewater.query.stage.Slabs;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.query.search.IndexKind;
-import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.view.ViewKind;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 
 /** Prints the CPU time of making and merging pieces, in steps like one node's of a busy cluster. Run it with the test class path. */
 public final class PieceMeasurements {
@@ -65,7 +65,10 @@ public final class PieceMeasurements {
 
     private void print(String name, PieceKind kind, Supplier<List<HotBatch>> step) throws IOException {
         List<List<HotBatch>> steps = Stream.generate(step).limit(STEPS).toList();
-        double rows = steps.stream().flatMap(List::stream).mapToLong(HotBatch::rowCount).sum();
+        double rows = steps.stream()
+                .flatMap(List::stream)
+                .mapToLong(HotBatch::rowCount)
+                .sum();
         long[][] nanos = new long[3][ROUNDS];
         for (int round = 0; round < ROUNDS; round++) {
             long start = cpuNanos();
@@ -101,7 +104,10 @@ public final class PieceMeasurements {
     }
 
     private PieceWriter writer(PieceKind kind, Slabs memory) {
-        return new PieceWriter(kind.pieceColumns(table), () -> directory.resolve(UUID.randomUUID().toString()), memory);
+        return new PieceWriter(
+                kind.pieceColumns(table),
+                () -> directory.resolve(UUID.randomUUID().toString()),
+                memory);
     }
 
     private List<HotBatch> readings(int batchCount, int rowCount, int times, long gapMicros, int feeders) {

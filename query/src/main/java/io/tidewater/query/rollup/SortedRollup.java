@@ -8,7 +8,6 @@ import io.tidewater.query.column.Columns;
 import io.tidewater.query.column.Values;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.ref.SoftReference;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;

@@ -11,7 +11,6 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.query.scan.ScanStatistics.Tier;
 import io.tidewater.spi.fanout.Codecs;
 import io.tidewater.spi.fanout.GroupMethod;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

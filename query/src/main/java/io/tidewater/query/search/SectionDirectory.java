@@ -1,15 +1,11 @@
 package io.tidewater.query.search;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteOrder;
 import java.nio.file.NoSuchFileException;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.store.BaseDirectory;
-import org.apache.lucene.store.ByteBuffersDataInput;
-import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;

@@ -1,5 +1,8 @@
 package io.tidewater.query.search;
 
+import io.tidewater.core.batch.ColumnBatch;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import org.apache.lucene.store.IndexInput;
 
 /** Reads one section for Lucene, whose own reader of mapped files cannot be given part of one. One thread uses each clone. */

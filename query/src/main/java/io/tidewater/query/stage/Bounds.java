@@ -1,12 +1,12 @@
 package io.tidewater.query.stage;
 
-import io.tidewater.core.wire.Codec;
-import io.tidewater.spi.fanout.Codecs;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.spi.fanout.Codecs;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -188,7 +188,8 @@ final class Keeper {
     }
 
     private Manifest.Entry upload(Piece piece) throws IOException {
-        Manifest.Entry entry = saved.upload(piece, id.newPieceKey(state.manifest().version()));
+        Manifest.Entry entry =
+                saved.upload(piece, id.newPieceKey(state.manifest().version()));
         try (Piece cached = saved.open(entry, PieceMaker.workDeadline())) {
             kind.prepare(cached);
         } catch (TidewaterException _) {

@@ -3,7 +3,6 @@ package io.tidewater.query.stage;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.query.engine.DuckErrors;
 import io.tidewater.spi.node.Peers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -36,7 +35,8 @@ final class Patience {
                 }
             }
             if (!running.getAsBoolean() || peers.silentMillis(node) > limitMillis) {
-                throw new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node));
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node));
             }
         }
     }

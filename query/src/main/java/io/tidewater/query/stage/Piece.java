@@ -1,27 +1,17 @@
 package io.tidewater.query.stage;
 
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.wire.Records;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,23 +1,23 @@
 package io.tidewater.query.stage;
 
-import java.util.zip.CRC32C;
-import java.lang.foreign.Arena;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.wire.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import io.tidewater.query.parquet.Footer;
-import java.util.HashMap;
-import java.io.IOException;
-import java.util.function.IntPredicate;
-import java.util.Map;
-import java.lang.foreign.MemorySegment;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
-import io.tidewater.core.wire.Records;
-import io.tidewater.core.TidewaterException;
-import java.io.UncheckedIOException;
-import java.lang.foreign.ValueLayout;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A piece's bytes in a mapped file. They are checked against their checksums when they are first read, a column at a time,
  * so that a search does not pay for the texts that it leaves alone.

@@ -1,14 +1,10 @@
 package io.tidewater.query.stage;
 
-import java.util.Arrays;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Records;
-import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -17,9 +13,12 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -186,7 +185,8 @@ public final class PieceWriter implements AutoCloseable {
 
     private void writeBlock(ColumnBatch rows) {
         int[] checksums = new int[columns.size() + 1];
-        blocks.add(new Piece.Block(sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
+        blocks.add(
+                new Piece.Block(sizeBytes, rows.sizeBytes(), writtenRows, rows.rowCount(), Bounds.of(rows), checksums));
         writtenRows = Math.addExact(writtenRows, rows.rowCount());
         sizeBytes += padded(rows);
         ColumnBatch kept = output == null ? keep(rows) : null;
@@ -275,7 +275,8 @@ public final class PieceWriter implements AutoCloseable {
 
         Output(Path file) throws IOException {
             this.file = file;
-            this.channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+            this.channel = FileChannel.open(
+                    file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
         }
 
         @Override

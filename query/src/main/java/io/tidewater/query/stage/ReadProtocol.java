@@ -1,11 +1,11 @@
 package io.tidewater.query.stage;
 
-import io.tidewater.spi.fanout.Codecs;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.fanout.Codecs;
 import io.tidewater.spi.fanout.GroupMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +109,8 @@ final class ReadProtocol {
 
     static final GroupMethod<Plan, Share, Opened> OPEN =
             new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), SHARE, OPENED);
-    static final Method<Cursor, Page> NEXT = new Method<>(611, "read on", Method.Lane.BULK, Codec.of(Cursor.class), PAGE);
+    static final Method<Cursor, Page> NEXT =
+            new Method<>(611, "read on", Method.Lane.BULK, Codec.of(Cursor.class), PAGE);
     static final Method<Cursor, Empty> CLOSE = Method.of(612, "end read", Method.Lane.BULK, Cursor.class, Empty.class);
 
     private ReadProtocol() {}

@@ -1,12 +1,10 @@
 package io.tidewater.query.stage;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A selection's conditions on whole numbers, dates and times, made ready to test pieces, blocks and rows. */
 final class Sieve {
@@ -74,7 +72,8 @@ final class Sieve {
             anyOf[index] = value;
         }
         Arrays.sort(anyOf);
-        return new Span(filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
+        return new Span(
+                filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
     }
 
     /** False only if no row within the bounds is wanted. */

@@ -1,11 +1,12 @@
 package io.tidewater.query.stage;
 
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Memory for a node's unsaved pieces, which live for some seconds. In files, each of their pages would be allocated, faulted
  * in and freed by the kernel, and on the heap the collector would copy them again and again. Any thread may call.

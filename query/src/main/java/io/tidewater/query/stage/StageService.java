@@ -52,7 +52,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
         Semaphore largeMerges = new Semaphore(Math.max(1, parts.node().cores() / 4), true);
         Slabs slabs = new Slabs(parts.node().memoryBytes() / MEMORY_DIVISOR);
         this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, largeMerges);
-        this.trimming = new Duty("Freeing the memory of pieces", workers, TRIM_MILLIS, () -> slabs.trim() ? 0 : Duty.SLEEP);
+        this.trimming =
+                new Duty("Freeing the memory of pieces", workers, TRIM_MILLIS, () -> slabs.trim() ? 0 : Duty.SLEEP);
         this.reader = new PieceReader(parts, this::find);
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
@@ -132,9 +133,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
                         ? new long[table.partitionCount()]
                         : stage.state().reached();
                 Runnable announce = () -> {
- trimming.wake();
- listeners.forEach(listener -> listener.accept(table.id()));
-};
+                    trimming.wake();
+                    listeners.forEach(listener -> listener.accept(table.id()));
+                };
                 stage = new Stage(table.id(), binding, reached, shared, workers, announce);
             }
             stages.put(binding.id(), stage);

@@ -1,16 +1,16 @@
 package io.tidewater.query.view;
 
-import java.util.stream.IntStream;
-import io.tidewater.query.column.Values;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Values;
 import io.tidewater.query.stage.Bounds;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,7 +42,12 @@ final class Slices {
                 Piece.Block block = piece.blocks().get(number);
                 Bounds bounds = block.bounds();
                 blocks.add(new Block(
-                        piece, number, block.rowCount(), bounds.low(fieldId), bounds.high(fieldId), bounds.mayHaveNulls(fieldId)));
+                        piece,
+                        number,
+                        block.rowCount(),
+                        bounds.low(fieldId),
+                        bounds.high(fieldId),
+                        bounds.mayHaveNulls(fieldId)));
             }
         }
         blocks.sort(Comparator.comparingLong(Block::high));
@@ -51,7 +56,9 @@ final class Slices {
     }
 
     static Stream<HotBatch> wholeBlocks(Piece piece) {
-        return IntStream.range(0, piece.blocks().size()).mapToObj(piece::read).map(block -> new HotBatch(0, 0, block, 0, block.rowCount()));
+        return IntStream.range(0, piece.blocks().size())
+                .mapToObj(piece::read)
+                .map(block -> new HotBatch(0, 0, block, 0, block.rowCount()));
     }
 
     /** Slices of about this many rows, in order, that hold every key from the lowest on. */

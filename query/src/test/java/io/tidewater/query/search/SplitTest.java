@@ -1,6 +1,5 @@
 package io.tidewater.query.search;
 
-import io.tidewater.query.stage.Slabs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
@@ -13,6 +12,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.stage.Candidates;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceWriter;
+import io.tidewater.query.stage.Slabs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -66,7 +66,10 @@ class HandoverTest {
     private void append(long... through) {
         PositionRanges ranges = PositionRanges.between(state.ends(), through);
         state.append(
-                Piece.inMemory(new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of()), List.of(), () -> {}),
+                Piece.inMemory(
+                        new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of()),
+                        List.of(),
+                        () -> {}),
                 0);
     }
 

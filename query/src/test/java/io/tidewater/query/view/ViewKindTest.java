@@ -1,7 +1,5 @@
 package io.tidewater.query.view;
 
-import java.util.stream.IntStream;
-import io.tidewater.query.stage.Slabs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
@@ -20,6 +18,7 @@ import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.stage.Expiry;
 import io.tidewater.query.stage.Piece;
 import io.tidewater.query.stage.PieceWriter;
+import io.tidewater.query.stage.Slabs;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -222,7 +222,8 @@ class ViewKindTest {
     }
 
     private Input rowsOf(Piece piece) {
-        List<ColumnBatch> blocks = IntStream.range(0, piece.blocks().size()).mapToObj(piece::read).toList();
+        List<ColumnBatch> blocks =
+                IntStream.range(0, piece.blocks().size()).mapToObj(piece::read).toList();
         return new Input.Batches(Results.columnsOf(kind.pieceColumns(table)), blocks);
     }
 

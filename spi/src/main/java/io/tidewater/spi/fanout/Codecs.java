@@ -1,12 +1,12 @@
 package io.tidewater.spi.fanout;
 
-import io.tidewater.core.batch.ColumnBatch;
-import java.lang.foreign.ValueLayout;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
+import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
