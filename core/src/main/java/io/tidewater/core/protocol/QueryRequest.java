@@ -1,5 +1,7 @@
 package io.tidewater.core.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import java.util.List;
@@ -20,4 +22,12 @@ public record QueryRequest(
         List<Token> at,
         boolean staleOk,
         Level level,
-        int timeoutMillis) {}
+        int timeoutMillis) {
+    public QueryRequest {
+        requireNonNull(sql, "sql");
+        requireNonNull(params, "params");
+        after = List.copyOf(after);
+        at = List.copyOf(at);
+        requireNonNull(level, "level");
+    }
+}

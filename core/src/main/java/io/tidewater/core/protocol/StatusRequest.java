@@ -1,5 +1,7 @@
 package io.tidewater.core.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,4 +14,8 @@ public record StatusRequest(
         String producer,
         long sequence,
         @Nullable Integer generation,
-        int timeoutMillis) {}
+        int timeoutMillis) {
+    public StatusRequest {
+        requireNonNull(producer, "producer");
+    }
+}

@@ -1,5 +1,7 @@
 package io.tidewater.core.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.core.schema.Schema;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,11 @@ public record TableRoute(
      *
      * @param knownVersion of the route that the caller has, or 0. A node that knows no later one answers without leaders
      */
-    public record Request(String name, @Nullable Long tableId, long knownVersion) {}
+    public record Request(String name, @Nullable Long tableId, long knownVersion) {
+        public Request {
+            requireNonNull(name, "name");
+        }
+    }
 
     public TableRoute withoutLeaders() {
         return new TableRoute(tableId, name, schema, List.of(), new int[0], version);

@@ -1,5 +1,7 @@
 package io.tidewater.core.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.core.Token;
 import java.util.List;
 import java.util.Map;
@@ -18,5 +20,9 @@ public record Watermarks(Map<String, Stage> stages) {
      */
     public record Stage(@Nullable Token token, long[] positions, List<Laggard> behind) {}
 
-    public record Request(String table, int timeoutMillis) {}
+    public record Request(String table, int timeoutMillis) {
+        public Request {
+            requireNonNull(table, "table");
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.core.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -16,6 +17,7 @@ import io.tidewater.core.protocol.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
@@ -70,6 +72,20 @@ class FrameFuzzTest {
         }
         assertThat(heard).isNotEmpty().doesNotContainNull();
         assertThat(refusals).contains(ErrorCode.INVALID_REQUEST).doesNotContain(ErrorCode.INTERNAL);
+    }
+
+    @Test
+    void aRequestThatLacksAFieldIsNotDecoded() {
+        for (Method<?, ?> method : List.of(
+                ClientProtocol.STATUS,
+                ClientProtocol.QUERY,
+                ClientProtocol.WAIT,
+                ClientProtocol.ROUTE,
+                ClientProtocol.WATERMARKS)) {
+            ByteBuf bare = Unpooled.wrappedBuffer(Records.toBytes(Map.of("timeoutMillis", 1)));
+            assertThatThrownBy(() -> method.request().decode(bare), method.name())
+                    .hasRootCauseInstanceOf(NullPointerException.class);
+        }
     }
 
     private static ByteBuf mutate(byte[] frame, SplittableRandom random) {
