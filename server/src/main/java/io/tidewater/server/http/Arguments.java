@@ -9,8 +9,8 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Arguments {
     private static final long DEFAULT_TIMEOUT_MILLIS = 30_000;
     private static final int MAX_JSON_BYTES = 16 << 20;
+
+    private static final Pattern WHOLE = Pattern.compile("\\d{1,19}");
 
     private final ObjectNode values;
 
@@ -69,7 +71,7 @@ public final class Arguments {
 
     public long number(String name, long max) {
         String text = required(name).asText();
-        if (!text.matches("\\d{1,19}") || new BigInteger(text).compareTo(BigInteger.valueOf(max)) > 0) {
+        if (!WHOLE.matcher(text).matches() || Long.compareUnsigned(Long.parseUnsignedLong(text), max) > 0) {
             throw invalid("'%s' must be a whole number from 0 to %d".formatted(name, max));
         }
         return Long.parseLong(text);

@@ -56,6 +56,7 @@ public final class Exchange {
 
     private Access access = (_, _) -> false;
     private @Nullable TidewaterException refusal;
+    private @Nullable List<String> path;
     private boolean keepAlive;
     private boolean streaming;
 
@@ -73,10 +74,13 @@ public final class Exchange {
 
     /** The path's segments, each decoded. */
     public List<String> path() {
-        return Arrays.stream(uri.rawPath().split("/"))
-                .filter(segment -> !segment.isEmpty())
-                .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
-                .toList();
+        if (path == null) {
+            path = Arrays.stream(uri.rawPath().split("/"))
+                    .filter(segment -> !segment.isEmpty())
+                    .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
+                    .toList();
+        }
+        return path;
     }
 
     public Map<String, List<String>> queryParameters() {

@@ -37,10 +37,11 @@ public final class HttpRoutes {
 
     private record Route(String method, List<String> pattern, boolean open, Handler handler) {
         boolean matches(List<String> path) {
-            return path.size() == pattern.size()
-                    && IntStream.range(0, path.size())
-                            .allMatch(index -> pattern.get(index).equals("*")
-                                    || pattern.get(index).equals(path.get(index)));
+            boolean matches = path.size() == pattern.size();
+            for (int index = 0; matches && index < path.size(); index++) {
+                matches = pattern.get(index).equals("*") || pattern.get(index).equals(path.get(index));
+            }
+            return matches;
         }
     }
 
@@ -167,7 +168,8 @@ public final class HttpRoutes {
     }
 
     private static boolean isLoopback(String hostAndPort) {
-        String host = hostAndPort.replaceFirst(":\\d+$", "");
+        int colon = hostAndPort.lastIndexOf(':');
+        String host = colon > hostAndPort.lastIndexOf(']') ? hostAndPort.substring(0, colon) : hostAndPort;
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
     }
