@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.shell.Script;
+import io.tidewater.cli.shell.SqlShell;
+import io.tidewater.cli.shell.StatementRunner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -70,7 +73,7 @@ final class SqlCommand extends Subcommand {
         StatementRunner runner = new StatementRunner(api, options, format, out(), err());
         if (query == null && SqlShell.isInteractive()) {
             out().println("Connected to " + api.choose() + ". End statements with ';'. Type \\? for help.");
-            new SqlShell(runner, out(), err()).run();
+            new SqlShell(runner, out(), err(), failure -> Tidewater.report(failure, err())).run();
             return 0;
         }
         String text = query != null ? query : readInput();

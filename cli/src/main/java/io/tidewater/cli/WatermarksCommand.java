@@ -3,6 +3,7 @@ package io.tidewater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.output.TextTable;
+import io.tidewater.cli.shell.SqlShell;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.cli.shell;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
  * @param statements those that a semicolon ends, without it
  * @param rest what follows the last semicolon, or empty if that is only space and whole comments
  */
-record Script(List<String> statements, String rest) {
+public record Script(List<String> statements, String rest) {
     private static final Pattern PIECE = Pattern.compile(
             String.join(
                     "|",
@@ -25,7 +25,7 @@ record Script(List<String> statements, String rest) {
                     "."),
             Pattern.DOTALL);
 
-    static Script split(String text) {
+    public static Script split(String text) {
         List<String> statements = new ArrayList<>();
         Matcher piece = PIECE.matcher(text);
         int start = -1;
@@ -49,7 +49,7 @@ record Script(List<String> statements, String rest) {
     }
 
     /** All statements, when no more text will come. */
-    List<String> all() {
+    public List<String> all() {
         List<String> all = new ArrayList<>(statements);
         if (!rest.isEmpty()) {
             all.add(rest);

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.cli.shell;
 
 import io.tidewater.cli.api.ApiException;
 import io.tidewater.cli.api.UnreachableException;
@@ -6,6 +6,7 @@ import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.jline.reader.EOFError;
 import org.jline.reader.EndOfFileException;
 import org.jline.reader.LineReader;
@@ -18,7 +19,7 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** A prompt with line editing and history. Ctrl-C cancels a statement, and an error does not end the shell. */
-final class SqlShell {
+public final class SqlShell {
     private static final String HELP = """
             \\d        list the tables
             \\table    print results as tables; also \\csv and \\json
@@ -30,20 +31,22 @@ final class SqlShell {
     private final StatementRunner runner;
     private final PrintWriter out;
     private final PrintWriter err;
+    private final Consumer<Exception> onFailure;
 
-    SqlShell(StatementRunner runner, PrintWriter out, PrintWriter err) {
+    public SqlShell(StatementRunner runner, PrintWriter out, PrintWriter err, Consumer<Exception> onFailure) {
+        this.onFailure = onFailure;
         this.runner = runner;
         this.out = out;
         this.err = err;
     }
 
     @SuppressWarnings("SystemConsoleNull") // JDK 25 again gives null when there is no terminal.
-    static boolean isInteractive() {
+    public static boolean isInteractive() {
         Console console = System.console();
         return console != null && console.isTerminal();
     }
 
-    void run() throws IOException {
+    public void run() throws IOException {
         try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
             Thread shell = Thread.currentThread();
             terminal.handle(Terminal.Signal.INT, _ -> shell.interrupt());
@@ -84,7 +87,7 @@ final class SqlShell {
             if (Thread.interrupted()) {
                 err.println("Cancelled. A write that was already sent may still be applied.");
             } else {
-                Tidewater.report(e, err);
+                onFailure.accept(e);
             }
         }
         return true;

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,8 +13,8 @@ import java.io.PrintWriter;
 import java.util.concurrent.TimeUnit;
 
 /** Sends statements and prints their answers. CSV and JSON are the node's own, passed through. */
-final class StatementRunner {
-    enum Format {
+public final class StatementRunner {
+    public enum Format {
         TABLE,
         CSV,
         JSON
@@ -28,7 +28,7 @@ final class StatementRunner {
     private String lastCut = "";
 
     /** {@code options} are the request's fields other than its SQL. */
-    StatementRunner(Api api, ObjectNode options, Format format, PrintWriter out, PrintWriter err) {
+    public StatementRunner(Api api, ObjectNode options, Format format, PrintWriter out, PrintWriter err) {
         this.api = api;
         this.options = options;
         this.format = format;
@@ -45,7 +45,7 @@ final class StatementRunner {
         return lastCut;
     }
 
-    void run(String sql) throws IOException {
+    public void run(String sql) throws IOException {
         long startNanos = System.nanoTime();
         ObjectNode request = options.deepCopy().put("sql", sql);
         if (format == Format.CSV) {

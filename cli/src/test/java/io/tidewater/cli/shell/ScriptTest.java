@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.cli.shell;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
