@@ -3,6 +3,7 @@ package io.tidewater.log;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
+import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,13 +35,18 @@ final class LogThread implements Executor {
     /** What a task counts for beyond the bytes that it carries. */
     private static final int TASK_BYTES = 256;
 
-    /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
+    /**
+     * Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. A sender counts once in a round:
+     * one who has many writes in flight waits for them before it sends more, so lingering would only cap its rate.
+     */
     private static final int FEW_WRITES_PER_TICK = 40;
 
     private static final int MANY_WRITES_PER_TICK = 200;
 
+    private static final int SENDER_BITS = 2_048;
+
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
-    private record Task(Runnable work, Runnable reject, long bytes) {}
+    private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
 
     private final EventExecutor loop;
     private final long maxLingerNanos;
@@ -61,6 +67,7 @@ final class LogThread implements Executor {
     private volatile long lingerNanos;
 
     // Owned by the event loop.
+    private final BitSet senders = new BitSet(SENDER_BITS);
     private long tickAtNanos = System.nanoTime();
     private long roundNanos = tickAtNanos;
     private int writesThisTick;
@@ -122,14 +129,14 @@ final class LogThread implements Executor {
     }
 
     void submit(Runnable work, Runnable reject, long bytes) {
-        enqueue(events, new Task(work, reject, TASK_BYTES + bytes));
+        enqueue(events, new Task(work, reject, TASK_BYTES + bytes, 0));
         wake();
     }
 
     /** One thread's writes keep their order. */
-    void submitWrite(Runnable work, Runnable reject, long bytes) {
+    void submitWrite(Runnable work, Runnable reject, long bytes, int senderHash) {
         // While small writes linger a round is never far off, so only a full turn is worth one of its own.
-        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes)) >= TURN_BYTES) {
+        if (enqueue(writes, new Task(work, reject, TASK_BYTES + bytes, senderHash)) >= TURN_BYTES) {
             urgentWrite = true;
         }
         if (urgentWrite || lingerNanos == 0) {
@@ -198,7 +205,9 @@ final class LogThread implements Executor {
             urgentWrite = false;
             roundNanos = now;
             long waitingBytes = queuedBytes.get();
-            writesThisTick += runSome(writes);
+            senders.clear();
+            runSome(writes);
+            writesThisTick += senders.cardinality();
             if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
                 urgentWrite = true;
             }
@@ -235,10 +244,10 @@ final class LogThread implements Executor {
         return Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
     }
 
-    private int runSome(Queue<Task> queue) {
-        int ran = 0;
+    private void runSome(Queue<Task> queue) {
         long bytes = 0;
-        for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ran++) {
+        for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ) {
+            senders.set(task.senderHash() & (SENDER_BITS - 1));
             bytes += task.bytes();
             try {
                 task.work().run();
@@ -247,10 +256,9 @@ final class LogThread implements Executor {
                 throw e;
             }
         }
-        if (ran > 0) {
+        if (bytes > 0) {
             queuedBytes.addAndGet(-bytes);
         }
-        return ran;
     }
 
     private void wakeAt(long nanos) {

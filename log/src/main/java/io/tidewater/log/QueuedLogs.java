@@ -64,7 +64,8 @@ final class QueuedLogs implements PartitionLogs {
         thread.submitWrite(
                 () -> node.append(request, checksum, call),
                 () -> call.refuse(stopped().withOutcome(Outcome.UNKNOWN)),
-                bytes);
+                bytes,
+                request.producer().hashCode() + request.partition());
         return call.answer();
     }
 
@@ -77,7 +78,11 @@ final class QueuedLogs implements PartitionLogs {
             return CompletableFuture.failedFuture(problem.toException());
         }
         Call<WriteStatus> call = call(request.timeoutMillis());
-        thread.submitWrite(() -> node.status(request, call), () -> call.refuse(stopped()), 0);
+        thread.submitWrite(
+                () -> node.status(request, call),
+                () -> call.refuse(stopped()),
+                0,
+                request.producer().hashCode());
         return call.answer();
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.lang.foreign.ValueLayout;
+import java.math.BigInteger;
 import java.time.LocalDate;
 import java.util.function.IntPredicate;
 
@@ -113,13 +114,7 @@ public final class BatchCheck {
                         column,
                         "a BOOLEAN is 0 or 1",
                         row -> (vector.bytes().get(ValueLayout.JAVA_BYTE, vector.valuesOffset() + row) & ~1) == 0);
-            case DECIMAL ->
-                verifyEach(
-                        vector,
-                        column,
-                        "the value has too many digits",
-                        row -> vector.decimalAt(row).precision()
-                                <= vector.type().precision());
+            case DECIMAL -> verifyEach(vector, column, "the value has too many digits", withinPrecision(vector));
             case TEXT -> {
                 int row = Utf8.firstInvalidRow(vector);
                 if (row >= 0) {
@@ -128,6 +123,25 @@ public final class BatchCheck {
             }
             default -> {}
         }
+    }
+
+    private static IntPredicate withinPrecision(ColumnVector vector) {
+        BigInteger largest = BigInteger.TEN.pow(vector.type().precision()).subtract(BigInteger.ONE);
+        long largestLow = largest.longValue();
+        if (vector.type().widthBytes() == Long.BYTES) {
+            return row -> vector.longAt(row) >= -largestLow && vector.longAt(row) <= largestLow;
+        }
+        long largestHigh = largest.shiftRight(Long.SIZE).longValue();
+        return row -> {
+            long low = vector.longAt(2 * row);
+            long high = vector.longAt(2 * row + 1);
+            if (high < 0) {
+                high = low == 0 ? -high : ~high;
+                low = -low;
+            }
+            int byHigh = Long.compareUnsigned(high, largestHigh);
+            return byHigh < 0 || (byHigh == 0 && Long.compareUnsigned(low, largestLow) <= 0);
+        };
     }
 
     private static void verifyEach(ColumnVector vector, Column column, String cause, IntPredicate valid) {

@@ -9,12 +9,15 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.lang.foreign.ValueLayout;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchCheckTest {
     private static final Schema SCHEMA = new Schema(
@@ -34,6 +37,32 @@ class BatchCheckTest {
                 .buildForWrite();
 
         assertThatThrownBy(() -> BatchCheck.verify(batch, SCHEMA)).hasMessage("Row 2, column id: a value is required");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 18, 19, 38})
+    void aDecimalMayFillItsPrecisionAndNoMore(int precision) {
+        Schema schema = new Schema(1, List.of(new Column(3, "d", ColumnType.decimal(precision, 0), true)), 3);
+        BigInteger limit = BigInteger.TEN.pow(precision);
+        BigInteger lowest = BigInteger.ONE.shiftLeft(precision <= 18 ? 63 : 127).negate();
+
+        for (BigInteger fits : List.of(limit.subtract(BigInteger.ONE), BigInteger.ONE.subtract(limit))) {
+            BatchCheck.verify(unchecked(schema, fits), schema);
+        }
+        for (BigInteger tooLong : List.of(limit, limit.negate(), lowest)) {
+            assertThatThrownBy(() -> BatchCheck.verify(unchecked(schema, tooLong), schema))
+                    .hasMessage("Row 1, column d: the value has too many digits");
+        }
+    }
+
+    private static ColumnBatch unchecked(Schema schema, BigInteger unscaled) {
+        BatchBuilder builder = new BatchBuilder(schema.columns());
+        if (schema.columns().getFirst().type().widthBytes() == Long.BYTES) {
+            builder.column(0).addLong(unscaled.longValue());
+        } else {
+            builder.column(0).addInt128(unscaled.shiftRight(Long.SIZE).longValue(), unscaled.longValue());
+        }
+        return builder.build();
     }
 
     @Test
