@@ -23,21 +23,28 @@ final class OpenBatch {
     private final BatchBuilder builder;
     private CompletableFuture<WriteAck> acknowledged = new CompletableFuture<>();
 
+    // The builder would visit every column for these.
+    private int rowCount;
+    private long sizeBytes;
+
     OpenBatch(Schema schema) {
         columns = schema.columns();
         builder = new BatchBuilder(columns);
     }
 
     void add(@Nullable Object[] values) {
-        int row = builder.rowCount();
+        int row = rowCount;
         builder.addRow(values);
         try {
             for (int index = 0; index < values.length; index++) {
                 verify(values[index], columns.get(index), row);
             }
-            if (builder.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+            long grownBytes = builder.sizeBytes();
+            if (grownBytes > ColumnBatch.MAX_WRITE_BYTES) {
                 throw new TidewaterException(ErrorCode.TOO_LARGE, "The row is too large for a batch");
             }
+            sizeBytes = grownBytes;
+            rowCount++;
         } catch (TidewaterException e) {
             builder.truncate(row);
             throw e;
@@ -45,11 +52,11 @@ final class OpenBatch {
     }
 
     int rowCount() {
-        return builder.rowCount();
+        return rowCount;
     }
 
     long sizeBytes() {
-        return builder.sizeBytes();
+        return sizeBytes;
     }
 
     /** Shared by the rows that are here now. */
@@ -60,6 +67,8 @@ final class OpenBatch {
     /** Hands over the rows and starts afresh. */
     ColumnBatch take() {
         acknowledged = new CompletableFuture<>();
+        rowCount = 0;
+        sizeBytes = 0;
         return builder.buildForWrite();
     }
 
@@ -67,13 +76,16 @@ final class OpenBatch {
         if (value == null && !column.nullable()) {
             throw BatchCheck.invalidValue(row, column, "a value is required");
         }
+        if (value == null || value instanceof Number || value instanceof String) {
+            return;
+        }
         int year = switch (value) {
             case LocalDate date -> date.getYear();
             case LocalDateTime time -> time.getYear();
             case Instant time -> time.atOffset(ZoneOffset.UTC).getYear();
             case OffsetDateTime time ->
                 time.withOffsetSameInstant(ZoneOffset.UTC).getYear();
-            case null, default -> 1;
+            default -> 1;
         };
         if (year < 1 || year > 9999) {
             throw BatchCheck.invalidValue(row, column, "the time is outside the years 1 to 9999");

@@ -172,34 +172,45 @@ public final class ColumnBuilder {
      * @throws IllegalArgumentException if it does not fit; nothing is added then
      */
     public void add(@Nullable Object value) {
-        ColumnType.Kind kind = column.type().kind();
+        if (value == null) {
+            addNull();
+            return;
+        }
         try {
-            switch (value) {
-                case null -> addNull();
-                case Boolean flag when kind == ColumnType.Kind.BOOLEAN -> addBoolean(flag);
-                case Number number when kind == ColumnType.Kind.INTEGER -> addInt(Math.toIntExact(whole(number)));
-                case Number number when kind == ColumnType.Kind.BIGINT -> addLong(whole(number));
-                case Number number when kind == ColumnType.Kind.REAL -> addFloat(single(number));
-                case Number number when kind == ColumnType.Kind.DOUBLE -> addDouble(number.doubleValue());
-                case Number number when kind == ColumnType.Kind.DECIMAL -> addDecimal(exact(number));
-                case LocalDate date when kind == ColumnType.Kind.DATE -> addInt(Math.toIntExact(date.toEpochDay()));
-                case LocalDateTime time
-                when kind == ColumnType.Kind.TIMESTAMP -> addInstant(time.toInstant(ZoneOffset.UTC));
-                case Instant time
-                when kind == ColumnType.Kind.TIMESTAMP || kind == ColumnType.Kind.TIMESTAMPTZ -> addInstant(time);
-                case OffsetDateTime time when kind == ColumnType.Kind.TIMESTAMPTZ -> addInstant(time.toInstant());
-                case String text when kind == ColumnType.Kind.TEXT -> addText(text);
-                case byte[] bytes when kind == ColumnType.Kind.BLOB -> addBytes(MemorySegment.ofArray(bytes));
-                case UUID id
-                when kind == ColumnType.Kind.UUID ->
+            // By the column's kind first: a switch on the value's class would try its guarded cases one by one.
+            switch (column.type().kind()) {
+                case BOOLEAN -> addBoolean(as(Boolean.class, value));
+                case INTEGER -> addInt(Math.toIntExact(whole(as(Number.class, value))));
+                case BIGINT -> addLong(whole(as(Number.class, value)));
+                case REAL -> addFloat(single(as(Number.class, value)));
+                case DOUBLE -> addDouble(as(Number.class, value).doubleValue());
+                case DECIMAL -> addDecimal(exact(as(Number.class, value)));
+                case DATE -> addInt(Math.toIntExact(as(LocalDate.class, value).toEpochDay()));
+                case TIMESTAMP ->
+                    addInstant(
+                            value instanceof LocalDateTime time
+                                    ? time.toInstant(ZoneOffset.UTC)
+                                    : as(Instant.class, value));
+                case TIMESTAMPTZ ->
+                    addInstant(value instanceof OffsetDateTime time ? time.toInstant() : as(Instant.class, value));
+                case TEXT -> addText(as(String.class, value));
+                case BLOB -> addBytes(MemorySegment.ofArray(as(byte[].class, value)));
+                case UUID -> {
+                    UUID id = as(UUID.class, value);
                     addInt128(id.getMostSignificantBits(), id.getLeastSignificantBits());
-                default ->
-                    throw new IllegalArgumentException(
-                            "a %s is not a %s".formatted(value.getClass().getSimpleName(), column.type()));
+                }
             }
         } catch (ArithmeticException | NumberFormatException e) {
             throw new IllegalArgumentException("%s does not fit in %s".formatted(value, column.type()), e);
         }
+    }
+
+    private <T> T as(Class<T> wanted, Object value) {
+        if (!wanted.isInstance(value)) {
+            throw new IllegalArgumentException(
+                    "a %s is not a %s".formatted(value.getClass().getSimpleName(), column.type()));
+        }
+        return wanted.cast(value);
     }
 
     private void addInstant(Instant time) {

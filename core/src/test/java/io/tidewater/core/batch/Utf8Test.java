@@ -22,7 +22,8 @@ class Utf8Test {
         BatchBuilder builder =
                 new BatchBuilder(List.of(new Column(Column.FIRST_USER_FIELD_ID, "t", ColumnType.TEXT, true)));
         for (int round = 0; round < 100_000; round++) {
-            byte[] bytes = "plain words é and 变, then 🌊 at last".getBytes(UTF_8);
+            byte[] bytes =
+                    "plain words é and 变, then 🌊 at last".repeat(1 + round % 3).getBytes(UTF_8);
             for (int damage = random.nextInt(5), at = random.nextInt(bytes.length - 4); damage > 0; damage--) {
                 bytes[at++] = (byte) EDGES[random.nextInt(EDGES.length)];
             }
