@@ -177,23 +177,35 @@ final class Bindings {
     private String select(List<Column> columns, Input.Files files) {
         readsFiles = true;
         List<Column> read = columns;
-        String where = "";
+        List<String> conditions = new ArrayList<>();
         if (files.only() != null) {
             rangeHandles.add(RangeFunction.hold(files.only()));
             read = with(with(columns, Column.PARTITION), Column.POSITION);
-            where = " WHERE %s(%d, _partition, _position)".formatted(RangeFunction.NAME, rangeHandles.getLast());
+            conditions.add("%s(%d, %s, %s)"
+                    .formatted(RangeFunction.NAME, rangeHandles.getLast(), inFile(Column.PARTITION), inFile(Column.POSITION)));
         }
-        return "SELECT %s FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s"
+        if (files.rows() != null) {
+            conditions.add("file_row_number >= %d AND file_row_number < %d"
+                    .formatted(files.rows().first(), files.rows().first() + files.rows().count()));
+        }
+        return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s)"
                 .formatted(
-                        names(columns),
+                        columns.stream()
+                                .map(column -> inFile(column) + " AS " + Identifiers.quote(column.name()))
+                                .collect(joining(", ")),
                         files.paths().stream()
                                 .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
                                 .collect(joining(", ")),
                         read.stream()
-                                .map(column -> "%d: {name: %s, type: '%s', default_value: NULL}"
-                                        .formatted(column.fieldId(), literal(column.name()), column.type()))
+                                .map(column -> "%d: {name: '%s', type: '%s', default_value: NULL}"
+                                        .formatted(column.fieldId(), inFile(column), column.type()))
                                 .collect(joining(", ")),
-                        where);
+                        conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+    }
+
+    /** Not the user's name, which could hide DuckDB's {@code file_row_number}. */
+    private static String inFile(Column column) {
+        return "f" + column.fieldId();
     }
 
     private static List<Column> with(List<Column> columns, Column needed) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.core.batch.ResultColumn;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidewater.core.Deadline;
@@ -131,6 +132,11 @@ public final class DuckEngine implements Engine, AutoCloseable {
     @Override
     public Spool materialize(BatchStream stream) {
         return FileSpool.of(stream, spoolBudget);
+    }
+
+    @Override
+    public Spool newSpool(List<ResultColumn> columns) {
+        return new FileSpool(spoolBudget, columns);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.query.engine;
 
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import java.util.List;
@@ -20,6 +21,11 @@ public interface Engine {
 
     /** Rows in memory or on disk, which statements can read any number of times until this is closed. */
     interface Spool extends AutoCloseable {
+        /** Returns false, having added nothing, if there is no room. Nothing may be added once it has been read. */
+        boolean add(ColumnBatch batch);
+
+        BatchStream read();
+
         Input input();
 
         long rowCount();
@@ -39,6 +45,9 @@ public interface Engine {
 
     /** Reads a stream to its end and closes it. Small results stay in memory, and large ones spill to disk. */
     Spool materialize(BatchStream stream);
+
+    /** An empty spool, for one thread to fill. */
+    Spool newSpool(List<ResultColumn> columns);
 
     /** Makes a function known to all later statements. */
     void register(ScalarFunction function);

@@ -1,5 +1,7 @@
 package io.tidewater.query.engine;
 
+import java.io.InputStream;
+import java.nio.file.StandardOpenOption;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -35,7 +37,7 @@ final class FileSpool implements Engine.Spool {
     private long spilledBatches;
     private long rowCount;
 
-    private FileSpool(Budget budget, List<ResultColumn> columns) {
+    FileSpool(Budget budget, List<ResultColumn> columns) {
         this.budget = budget;
         this.columns = columns;
     }
@@ -44,21 +46,41 @@ final class FileSpool implements Engine.Spool {
         try (stream) {
             FileSpool spool = new FileSpool(budget, stream.columns());
             try {
-                spool.fill(stream);
+                for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
+                    if (!spool.add(batch)) {
+                        throw new TidewaterException(
+                                ErrorCode.TOO_LARGE, "The query needs more spill space than query.spill_bytes allows");
+                    }
+                }
                 return spool;
-            } catch (IOException | RuntimeException e) {
+            } catch (RuntimeException e) {
                 spool.close();
-                throw e instanceof RuntimeException unchecked ? unchecked : diskFailure(e);
+                throw e;
             }
         }
     }
 
     @Override
+    public boolean add(ColumnBatch batch) {
+        if (file == null && heapBytes.get() < MAX_HEAP_BYTES && claim(budget.heapBytes(), heapBytes, batch)) {
+            held.add(batch);
+        } else if (claim(budget.diskBytes(), diskBytes, batch)) {
+            spill(batch);
+        } else {
+            return false;
+        }
+        rowCount += batch.rowCount();
+        return true;
+    }
+
+    @Override
+    public BatchStream read() {
+        return new Pass();
+    }
+
+    @Override
     public Input input() {
-        Path spilled = file;
-        return spilled == null
-                ? new Input.Batches(columns, held)
-                : new Input.Reopened(columns, () -> new Pass(spilled), rowCount);
+        return file == null ? new Input.Batches(columns, held) : new Input.Reopened(columns, this::read, rowCount);
     }
 
     @Override
@@ -79,28 +101,18 @@ final class FileSpool implements Engine.Spool {
         }
     }
 
-    private void fill(BatchStream stream) throws IOException {
-        ColumnBatch batch = stream.next();
-        while (batch != null && heapBytes.get() < MAX_HEAP_BYTES && claim(budget.heapBytes(), heapBytes, batch)) {
-            held.add(batch);
-            rowCount += batch.rowCount();
-            batch = stream.next();
-        }
-        if (batch == null) {
-            return;
-        }
-        file = Files.createTempFile(budget.directory(), "spool", "");
-        try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES))) {
-            for (; batch != null; batch = stream.next()) {
-                if (!claim(budget.diskBytes(), diskBytes, batch)) {
-                    throw new TidewaterException(
-                            ErrorCode.TOO_LARGE, "The query needs more spill space than query.spill_bytes allows");
-                }
+    private void spill(ColumnBatch batch) {
+        try {
+            if (file == null) {
+                file = Files.createTempFile(budget.directory(), "spool", "");
+            }
+            try (var out = new DataOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
                 out.writeInt(batch.sizeBytes());
                 out.write(batch.bytes().toArray(ValueLayout.JAVA_BYTE));
-                rowCount += batch.rowCount();
-                spilledBatches++;
             }
+            spilledBatches++;
+        } catch (IOException e) {
+            throw diskFailure(e);
         }
     }
 
@@ -120,9 +132,10 @@ final class FileSpool implements Engine.Spool {
         private final DataInputStream in;
         private long batchesLeft = spilledBatches;
 
-        Pass(Path spilled) {
+        Pass() {
             try {
-                in = new DataInputStream(new BufferedInputStream(Files.newInputStream(spilled), BUFFER_BYTES));
+                InputStream bytes = file == null ? InputStream.nullInputStream() : Files.newInputStream(file);
+                in = new DataInputStream(new BufferedInputStream(bytes, BUFFER_BYTES));
             } catch (IOException e) {
                 throw diskFailure(e);
             }

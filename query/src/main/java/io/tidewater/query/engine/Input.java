@@ -47,8 +47,16 @@ public sealed interface Input {
      * Local Parquet files of a table.
      *
      * @param only the positions to read, or null for every row
+     * @param rows the rows to read of each file, or null for all. Row groups outside them are not touched
      */
-    record Files(List<Path> paths, @Nullable PositionRanges only) {}
+    record Files(List<Path> paths, @Nullable PositionRanges only, @Nullable RowSpan rows) {
+        public Files(List<Path> paths, @Nullable PositionRanges only) {
+            this(paths, only, null);
+        }
+    }
+
+    /** Rows by their order in a file, from 0. */
+    record RowSpan(long first, long count) {}
 
     /** A retention floor. Rows without a time are never below it. */
     record Floor(Column time, long micros) {

@@ -93,8 +93,23 @@ public final class Footer {
     final List<Group> groups;
     private final long sizeBytes;
 
+    /** How many of the file's rows come before these groups. */
+    private final long firstRow;
+
+    private final boolean whole;
+
+    private Footer(Footer all, int fromGroup, int toGroup) {
+        columns = all.columns;
+        groups = all.groups.subList(fromGroup, toGroup);
+        sizeBytes = all.sizeBytes;
+        firstRow = rowsIn(all.groups.subList(0, fromGroup));
+        whole = false;
+    }
+
     private Footer(FileMetaData metadata, long sizeBytes) {
         this.sizeBytes = sizeBytes;
+        firstRow = 0;
+        whole = true;
         columns = metadata.getSchema().stream().skip(1).map(Storage::columnOf).toList();
         Bytes checksums = new Bytes();
         checksums.array = Base64.getDecoder()
@@ -112,6 +127,34 @@ public final class Footer {
             throw new IOException("The file was written by %s, and not %s".formatted(metadata.getCreated_by(), WRITER));
         }
         return new Footer(metadata, size);
+    }
+
+    /** The same file with only the row groups that start in this range of its bytes. */
+    public Footer within(long fromByte, long toByte) {
+        if (fromByte == 0 && toByte == sizeBytes) {
+            return this;
+        }
+        return new Footer(this, groupsBefore(fromByte), groupsBefore(toByte));
+    }
+
+    private int groupsBefore(long offset) {
+        return (int) groups.stream().filter(group -> group.chunks.getFirst().bytes().offset() < offset).count();
+    }
+
+    public boolean isWhole() {
+        return whole;
+    }
+
+    public long firstRow() {
+        return firstRow;
+    }
+
+    public long rowCount() {
+        return rowsIn(groups);
+    }
+
+    private static long rowsIn(List<Group> groups) {
+        return groups.stream().mapToLong(group -> group.rows).sum();
     }
 
     /** The footer's checksum stands just before it, where other readers do not look. */

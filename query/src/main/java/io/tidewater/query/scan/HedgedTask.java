@@ -1,5 +1,6 @@
 package io.tidewater.query.scan;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.BatchQueue;
@@ -37,6 +38,7 @@ final class HedgedTask {
     private boolean decided;
 
     private volatile boolean delivered;
+    private final LongAdder deliveredBytes = new LongAdder();
 
     HedgedTask(Scan.Tools tools, ScanResult result, String node, Task task, Consumer<ColumnBatch> out) {
         this.tools = tools;
@@ -74,6 +76,10 @@ final class HedgedTask {
         return delivered;
     }
 
+    long deliveredBytes() {
+        return deliveredBytes.sum();
+    }
+
     /**
      * Blocks until all rows have been passed on.
      *
@@ -86,7 +92,7 @@ final class HedgedTask {
                 : tools.timer()
                         .scheduleWithFixedDelay(
                                 () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
-        try (Holdback rows = new Holdback(tools.holdbackBytes(), this::passOnOriginal)) {
+        try (Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnOriginal)) {
             End end = read(original, rows);
             requireOriginalWins();
             rows.release();
@@ -109,13 +115,18 @@ final class HedgedTask {
     private void passOnOriginal(ColumnBatch batch) {
         requireOriginalWins();
         delivered = true;
-        out.accept(batch);
+        deliver(batch);
     }
 
     private void passOnHedge(ColumnBatch batch) {
         if (!hasHedgeWon()) {
             throw BatchQueue.cancelled();
         }
+        deliver(batch);
+    }
+
+    private void deliver(ColumnBatch batch) {
+        deliveredBytes.add(batch.sizeBytes());
         out.accept(batch);
     }
 
@@ -148,7 +159,7 @@ final class HedgedTask {
     }
 
     private void runHedge(RemoteTask remote) {
-        Holdback rows = new Holdback(tools.holdbackBytes(), this::passOnHedge);
+        Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnHedge);
         boolean won = false;
         try {
             result.countReplan();

@@ -1,5 +1,6 @@
 package io.tidewater.query.scan;
 
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -14,13 +15,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A worker's small rollups of whole files, and of the hot ranges that each task had to read. Every cut that was asked for lies
+ * A worker's small rollups of files or their parts, and of the hot ranges that each task had to read. Every cut that was asked for lies
  * between two such pieces, so they serve any coordinator's next query. Any thread may call.
  */
 final class KeptRollups {
     private static final int MAX_HOT_PIECES = 32;
 
-    private record InFile(Shape shape, String fileKey) {}
+    private record InFile(Shape shape, StoredFile file) {}
 
     private final Cache<InFile, Answer> ofFiles;
 
@@ -77,9 +78,9 @@ final class KeptRollups {
             });
         }
 
-        /** Returns whether the whole file's rollup was at hand, and has been sent. */
-        boolean sendFile(String key) {
-            Answer kept = ofFiles.getIfPresent(new InFile(question.shape(), key));
+        /** Returns whether the rollup of all wanted rows of the file was at hand, and has been sent. */
+        boolean sendFile(StoredFile file) {
+            Answer kept = ofFiles.getIfPresent(new InFile(question.shape(), file));
             if (kept == null || !question.isServedBy(kept)) {
                 return false;
             }
@@ -87,12 +88,12 @@ final class KeptRollups {
             return true;
         }
 
-        /** Like {@link #keepHot}, for all rows of a file. */
-        void keepFile(String key, RowFilter filter) {
+        /** Like {@link #keepHot}, for all wanted rows of a file. */
+        void keepFile(StoredFile file, RowFilter filter) {
             filter.takeFewGroups().ifPresent(rows -> {
                 rows.forEach(out);
                 ofFiles.put(
-                        new InFile(question.shape(), key), new Answer(question.lower(), PositionRanges.EMPTY, rows));
+                        new InFile(question.shape(), file), new Answer(question.lower(), PositionRanges.EMPTY, rows));
             });
         }
     }

@@ -1,5 +1,7 @@
 package io.tidewater.query.scan;
 
+import io.tidewater.core.Rendezvous;
+import java.util.concurrent.TimeUnit;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
@@ -29,12 +31,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which tier and which node reads what. It does no I/O and reads no clock. */
 final class ReadPlanner {
-    /** A node takes its usual files until it has this much more to read than its share. */
-    private static final long SPARE_BYTES = 512 << 20;
-
     private static final long MAX_TASK_BYTES = 1L << 30;
 
-    private static final int MAX_TASK_FILES = 256;
+    /** For each core. A task costs a few milliseconds, and this much takes ten times as long to read. */
+    private static final long MIN_TASK_BYTES = 8 << 20;
+
+    /** About one row group. */
+    private static final long MIN_STREAMED_BYTES = 4 << 20;
+
+    /** A smaller scan is over before another node could have fetched its share. */
+    private static final long MIN_SHARED_BYTES = 128 << 20;
+
+    private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(30);
 
     /** A healthy node takes well under this, plus the time to fetch its files at this rate. */
     private static final long PATIENCE_MILLIS = 500;
@@ -136,7 +144,7 @@ final class ReadPlanner {
                 .filter(node -> isRunning(members.get(node)));
     }
 
-    private static Stream<String> runningReaders(Map<String, Member> members) {
+    static Stream<String> runningReaders(Map<String, Member> members) {
         return members.values().stream()
                 .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
                 .map(Member::id);
@@ -144,7 +152,7 @@ final class ReadPlanner {
 
     /** How long a task may take before it is also given to a stand-in. A lookup reads little of its files. */
     static long patienceMillis(Task task) {
-        long bytes = task.files().stream().mapToLong(StoredFile::sizeBytes).sum();
+        long bytes = task.files().stream().mapToLong(StoredFile::wantedBytes).sum();
         return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : 0);
     }
 
@@ -152,8 +160,7 @@ final class ReadPlanner {
     static @Nullable String standIn(String slow, Task task, List<Assignment> assignments, Map<String, Member> members) {
         Stream<String> able = task.hot().isEmpty()
                 ? runningReaders(members)
-                        .sorted(Comparator.comparingLong(reader ->
-                                ~weightOf(reader, task.files().getFirst().key())))
+                        .sorted(Rendezvous.orderFor(task.files().getFirst().key()))
                 : runningReplicas(assignments.get(task.hot().partition(0)), members);
         return able.filter(node -> !node.equals(slow)).findFirst().orElse(null);
     }
@@ -164,60 +171,54 @@ final class ReadPlanner {
     }
 
     /**
-     * Gives each file to its writer, which has it cached, or else to the query node that rendezvous hashing picks.
+     * Gives each part to its file's writer, which has it cached, or else to the query node that rendezvous hashing picks.
      *
-     * @param spread whether the files are read in full, so that a node with far more than its share should shed some
      * @param failed nodes to avoid, unless there are no others
      */
-    static Map<String, List<DataFile>> assignFiles(
-            List<DataFile> files, Map<String, Member> members, boolean spread, Set<String> failed, String self) {
+    static Map<String, List<FilePart>> assignFiles(
+            List<FilePart> parts, Map<String, Member> members, Set<String> failed, String self) {
         Set<String> readers =
                 runningReaders(members).filter(node -> !failed.contains(node)).collect(Collectors.toSet());
-        long shareBytes = files.stream().mapToLong(DataFile::sizeBytes).sum() / Math.max(1, readers.size());
-        Map<String, Long> loadBytes = new HashMap<>();
-        Map<String, List<DataFile>> byNode = new TreeMap<>();
-        for (DataFile file : files) {
-            Predicate<String> hasRoom = node -> !spread || loadBytes.getOrDefault(node, 0L) < shareBytes + SPARE_BYTES;
-            String writer = file.writer();
-            boolean byWriter = file.level() == 0
+        return parts.stream().collect(Collectors.groupingBy(part -> {
+            String writer = part.file().writer();
+            boolean byWriter = part.file().level() == 0
                     ? isRunning(members.get(writer)) && !failed.contains(writer)
-                    : readers.contains(writer) && hasRoom.test(writer);
-            String node = byWriter
-                    ? writer
-                    : readers.stream()
-                            .filter(hasRoom)
-                            .max(Comparator.comparingLong(reader -> weightOf(reader, file.key())))
-                            .orElse(self);
-            loadBytes.merge(node, file.sizeBytes(), Long::sum);
-            byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(file);
-        }
-        return byNode;
+                    : readers.contains(writer);
+            return byWriter ? writer : Rendezvous.first(readers, part.file().key()).orElse(self);
+        }));
     }
 
-    /**
-     * One node's files as tasks. A task leases its files all at once, so they must be a small part of a cache. A lookup
-     * reads little of each file, so then only their number counts.
-     */
-    static List<List<DataFile>> tasksOf(List<DataFile> files, boolean readInFull, long cacheBytes) {
-        long maxBytes = Math.min(MAX_TASK_BYTES, cacheBytes / 8);
-        List<List<DataFile>> tasks = new ArrayList<>();
-        long bytes = 0;
-        for (DataFile file : files) {
-            bytes += readInFull ? file.sizeBytes() : 0;
-            if (tasks.isEmpty() || bytes > maxBytes || tasks.getLast().size() == MAX_TASK_FILES) {
-                tasks.add(new ArrayList<>());
-                bytes = readInFull ? file.sizeBytes() : 0;
-            }
-            tasks.getLast().add(file);
+    /** A task leases its files all at once, so they must be a small part of a cache. */
+    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes, int cores) {
+        long mostBytes = Math.min(MAX_TASK_BYTES, cacheBytes / 8);
+        long leastBytes = use == FileQueue.Use.STREAM ? MIN_STREAMED_BYTES : MIN_TASK_BYTES * cores;
+        return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes));
+    }
+
+    static FileQueue.Use useOf(Job job, ScanRequest.@Nullable Fragment fragment) {
+        if (job.key() != null) {
+            return FileQueue.Use.LOOKUP;
         }
-        return tasks;
+        if (fragment == null || fragment.streams()) {
+            return FileQueue.Use.STREAM;
+        }
+        return fragment.rollup() == null ? FileQueue.Use.SUMMARY : FileQueue.Use.ROLLUP;
+    }
+
+    /** Whether other nodes should fetch some of these files so that all finish together. */
+    static boolean isWorthSharing(List<FilePart> parts, FileQueue.Sizes sizes) {
+        return parts.stream().mapToLong(FilePart::bytes).sum() > Math.min(MIN_SHARED_BYTES, sizes.mostBytes());
+    }
+
+    /** The files of recent time are soon merged away, so copies of them on other nodes would serve few scans. */
+    static boolean isRecent(@Nullable Column time, List<ColumnFilter> filters, long nowMicros) {
+        return time != null
+                && filters.stream()
+                        .anyMatch(filter -> filter.fieldId() == time.fieldId()
+                                && startsAt(filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
     }
 
     static boolean isRunning(@Nullable Member member) {
         return member != null && (member.state() == Member.State.UP || member.state() == Member.State.LEAVING);
-    }
-
-    private static long weightOf(String node, String key) {
-        return new SplittableRandom((long) node.hashCode() << 32 ^ key.hashCode()).nextLong();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.query.scan;
 
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
@@ -92,7 +93,7 @@ final class Scan {
         this.deadline = result.deadline();
         this.result = result;
         this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
-        this.rows = new Holdback(tools.holdbackBytes(), result::put);
+        this.rows = new Holdback(tools.holdbackBytes(), null, result::put);
     }
 
     void run() {
@@ -164,7 +165,7 @@ final class Scan {
     /** Nothing tells which positions a file holds, so one that cannot be read costs the whole round. */
     private void readRoundOrWindow(TableVersion version, int attempt, long startNanos) {
         rows.release();
-        rows = new Holdback(tools.holdbackBytes(), result::put);
+        rows = new Holdback(tools.holdbackBytes(), null, result::put);
         PositionRanges before = tiling.unread();
         try {
             readRound(version, attempt, startNanos);
@@ -252,8 +253,7 @@ final class Scan {
 
     /** Returns only if every file has been read. Hot ranges that could not be read stay in the tiling. */
     private void runWave(Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
-        Map<String, PositionRanges> hotLeft = new HashMap<>(hot);
-        List<DataFile> unread = files;
+        List<FilePart> unread = files.stream().map(FilePart::whole).toList();
         Set<String> failedNodes = ConcurrentHashMap.newKeySet();
         AtomicReference<@Nullable TidewaterException> fileFailure = new AtomicReference<>();
         for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
@@ -266,51 +266,47 @@ final class Scan {
             }
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
-            Set<String> failedKeys = ConcurrentHashMap.newKeySet();
+            FileQueue queue = queueOf(unread, avoided, attempt == 0);
             Wave wave = new Wave(tools, result, rows::add, this::standInFor, (node, task, failure) -> {
                 lastRefusal = failure;
-                if (!task.files().isEmpty()) {
-                    // A stand-in that could not fetch a file says more than a first choice that is dead.
-                    if (failedNodes.add(node)) {
-                        fileFailure.set(failure);
-                    }
-                    task.files().forEach(file -> failedKeys.add(file.key()));
+                // A stand-in that could not fetch a file says more than a first choice that is dead.
+                if (!task.files().isEmpty() && failedNodes.add(node)) {
+                    fileFailure.set(failure);
                 }
             });
-            assignFiles(unread, avoided).forEach((node, ofNode) -> {
-                for (List<DataFile> ofTask : ReadPlanner.tasksOf(
-                        ofNode, job.key() == null, tools.cache().capacityBytes())) {
-                    wave.add(node, taskOf(hotLeft.remove(node), ofTask, fileFilter));
-                }
-            });
-            hotLeft.forEach((node, ranges) -> wave.add(node, taskOf(ranges, List.of(), null)));
-            hotLeft.clear();
-            tiling.coverAll(wave.run());
+            tiling.coverAll(wave.run(attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
             result.check();
-            unread = unread.stream()
-                    .filter(file -> failedKeys.contains(file.key()))
-                    .toList();
+            unread = queue.unread();
         }
     }
 
-    private Map<String, List<DataFile>> assignFiles(List<DataFile> files, Set<String> avoided) {
-        if (files.isEmpty()) {
-            return Map.of();
-        }
+    private FileQueue queueOf(List<FilePart> parts, Set<String> avoided, boolean first) {
         String self = tools.node().nodeId();
-        return local
-                ? Map.of(self, files)
-                : ReadPlanner.assignFiles(files, tools.cluster().state().members(), job.key() == null, avoided, self);
+        Map<String, Member> members = tools.cluster().state().members();
+        FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
+        FileQueue.Sizes sizes =
+                ReadPlanner.taskSizes(use, tools.cache().capacityBytes(), tools.node().cores());
+        if (local || parts.isEmpty()) {
+            return new FileQueue(Map.of(self, parts), use, sizes);
+        }
+        FileQueue queue = new FileQueue(ReadPlanner.assignFiles(parts, members, avoided, self), use, sizes);
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        if (first
+                && use != FileQueue.Use.LOOKUP
+                && ReadPlanner.isWorthSharing(parts, sizes)
+                && !ReadPlanner.isRecent(table.timeColumn().orElse(null), request.filters(), nowMicros)
+                && !tools.catalog().isStoreDown()) {
+            queue.shareAmong(ReadPlanner.runningReaders(members).toList());
+        }
+        return queue;
     }
 
-    private Task taskOf(@Nullable PositionRanges hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
+    private Task taskOf(PositionRanges hot, List<FilePart> parts, @Nullable PositionRanges fileFilter) {
         return new Task(
                 new TaskId(ThreadLocalRandom.current().nextLong()),
                 job,
-                hot == null ? PositionRanges.EMPTY : hot,
-                files.stream()
-                        .map(file -> new StoredFile(file.key(), file.sizeBytes(), file.rowCount()))
-                        .toList(),
+                hot,
+                parts.stream().map(FilePart::toStored).toList(),
                 fileFilter,
                 deadline.remainingMillis());
     }

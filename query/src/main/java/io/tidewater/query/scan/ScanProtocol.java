@@ -47,7 +47,20 @@ final class ScanProtocol {
     /** The rest of a task. */
     record Share(TaskId id, PositionRanges hot, List<StoredFile> files) {}
 
-    record StoredFile(String key, long sizeBytes, long rowCount) {}
+    /** The row groups that start from {@code fromByte} up to {@code toByte} are wanted. The size and count are the whole file's. */
+    record StoredFile(String key, long sizeBytes, long rowCount, long fromByte, long toByte) {
+        StoredFile(String key, long sizeBytes, long rowCount) {
+            this(key, sizeBytes, rowCount, 0, sizeBytes);
+        }
+
+        long wantedBytes() {
+            return toByte - fromByte;
+        }
+
+        boolean isWhole() {
+            return wantedBytes() == sizeBytes;
+        }
+    }
 
     record Started(long runNumber, Page first) {}
 
@@ -64,8 +77,9 @@ final class ScanProtocol {
             (file, out) -> {
                 Codecs.TEXT.encode(file.key(), out);
                 out.writeLong(file.sizeBytes()).writeLong(file.rowCount());
+                out.writeLong(file.fromByte()).writeLong(file.toByte());
             },
-            in -> new StoredFile(Codecs.TEXT.decode(in), in.readLong(), in.readLong())));
+            in -> new StoredFile(Codecs.TEXT.decode(in), in.readLong(), in.readLong(), in.readLong(), in.readLong())));
 
     private static final Codec<Share> SHARE = Codecs.of(
             (share, out) -> {

@@ -35,11 +35,15 @@ public record ScanRequest(
      * @param statement its own inputs are sent to every node, and must be small {@code Input.Batches}
      * @param rollup if given, the statement is this rollup of exactly the rows that meet the request's filters, with the
      *     same types. A node then computes whichever of the two is quicker
+     * @param streams whether the statement gives rows as it reads them, rather than at the end
      */
-    public record Fragment(
-            String inputName, Statement statement, @Nullable Rollup rollup) {
+    public record Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
         public Fragment(String inputName, Statement statement) {
             this(inputName, statement, null);
+        }
+
+        public Fragment(String inputName, Statement statement, @Nullable Rollup rollup) {
+            this(inputName, statement, rollup, false);
         }
     }
 }

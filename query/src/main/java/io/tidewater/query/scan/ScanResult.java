@@ -34,6 +34,8 @@ final class ScanResult implements Scans.Result {
     private final AtomicReference<ScanStatistics> statistics =
             new AtomicReference<>(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0));
 
+    private volatile boolean failed;
+
     ScanResult(Engine engine, Job job, Deadline deadline) {
         this.engine = engine;
         this.job = job;
@@ -126,12 +128,22 @@ final class ScanResult implements Scans.Result {
         batches.check();
     }
 
+    /** Whether the scan has failed or been closed. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    Engine.Spool newSpool() {
+        return engine.newSpool(List.of());
+    }
+
     void end() {
         columns.complete(List.of());
         batches.end();
     }
 
     void fail(TidewaterException failure) {
+        failed = true;
         batches.fail(failure);
         columns.completeExceptionally(failure);
         tasks.forEach(RemoteTask::cancel);

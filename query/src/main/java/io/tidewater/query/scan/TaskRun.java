@@ -1,5 +1,7 @@
 package io.tidewater.query.scan;
 
+import java.util.OptionalLong;
+import io.tidewater.query.parquet.Footer;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -183,38 +185,49 @@ final class TaskRun {
         fragments = 0;
         List<StoredFile> unread = new ArrayList<>();
         for (StoredFile file : stored) {
-            if (kept == null || only != null || !kept.sendFile(file.key())) {
+            if (kept == null || only != null || !kept.sendFile(file)) {
                 unread.add(file);
             }
         }
         try (OpenFiles files = new OpenFiles(tools.files(), unread, origin)) {
-            long rows = picksRows || !scanInEngine(files, only) ? pickFrom(files, unread, only) : rowsIn(unread);
-            long bytes = stored.stream().mapToLong(StoredFile::sizeBytes).sum();
-            return new Tier(fragments, stored.size(), bytes, files.fetchedBytes(), rows, microsSince(startNanos));
+            OptionalLong scanned = picksRows ? OptionalLong.empty() : scanInEngine(files, only);
+            long rows = scanned.orElseGet(() -> pickFrom(files, unread, only));
+            long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
+            long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
+            return new Tier(fragments, begun, bytes, files.fetchedBytes(), rows, microsSince(startNanos));
         }
     }
 
     /**
-     * Returns false, having done nothing, if a file has a wider type than the cut's. DuckDB would narrow every row of it,
-     * and fail on a later row that does not fit.
+     * Returns how many rows it read. It does nothing and returns none if a file has a wider type than the cut's: DuckDB
+     * would narrow every row of it, and fail on a later row that does not fit.
      */
-    private boolean scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
+    private OptionalLong scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
+        record Ready(Footer footer, @Nullable Path path) {}
         List<Integer> fields = job.filter(_ -> {}).fieldsRead(only != null);
-        List<Optional<Path>> paths = files.prepareInParallel((file, footer) -> {
-            if (!footer.fitsIn(job.columns())) {
-                return Optional.empty();
+        List<Ready> all = files.prepareInParallel((file, footer) -> {
+            if (footer.rowCount() == 0 || !footer.fitsIn(job.columns())) {
+                return new Ready(footer, null);
             }
             Path path = file.fetch(footer.piecesFor(fields));
             footer.verify(file, fields, filter);
-            return Optional.of(path);
+            return new Ready(footer, path);
         });
-        if (paths.contains(Optional.<Path>empty())) {
-            return false;
+        List<Path> whole = new ArrayList<>();
+        List<Input.Files> inputs = new ArrayList<>(List.of(new Input.Files(whole, only)));
+        for (Ready file : all) {
+            Footer footer = file.footer();
+            if (file.path() == null && footer.rowCount() > 0) {
+                return OptionalLong.empty();
+            } else if (file.path() != null && footer.isWhole()) {
+                whole.add(file.path());
+            } else if (file.path() != null) {
+                inputs.add(new Input.Files(
+                        List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
+            }
         }
-        Input.Files local =
-                new Input.Files(paths.stream().map(Optional::orElseThrow).toList(), only);
-        runFragment(new Input.TableRows(job.columns(), List.of(), List.of(local), job.floor()));
-        return true;
+        runFragment(new Input.TableRows(job.columns(), List.of(), inputs, job.floor()));
+        return OptionalLong.of(all.stream().mapToLong(file -> file.footer().rowCount()).sum());
     }
 
     /** Returns how many rows were in the pages that it read. */
@@ -222,8 +235,11 @@ final class TaskRun {
         RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
         List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
         long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
-        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows() && scanInEngine(files, ranges)) {
-            return rowsIn(stored);
+        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows()) {
+            OptionalLong scanned = scanInEngine(files, ranges);
+            if (scanned.isPresent()) {
+                return scanned.getAsLong();
+            }
         }
         for (int index = 0; index < reads.size(); index++) {
             try {
@@ -232,15 +248,11 @@ final class TaskRun {
                 throw files.unreadable(index, e);
             }
             if (kept != null && only == null) {
-                kept.keepFile(stored.get(index).key(), filter);
+                kept.keepFile(stored.get(index), filter);
             }
         }
         finishPicking();
         return rows;
-    }
-
-    private static long rowsIn(List<StoredFile> files) {
-        return files.stream().mapToLong(StoredFile::rowCount).sum();
     }
 
     private void pick(ColumnBatch batch) {

@@ -1,5 +1,8 @@
 package io.tidewater.query.scan;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.function.Supplier;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -36,12 +39,13 @@ final class Wave {
         void add(String node, Task task, TidewaterException failure);
     }
 
+    private record Turn(HedgedTask task, List<FilePart> parts, FileQueue queue) {}
+
     private final Scan.Tools tools;
     private final ScanResult result;
     private final Consumer<ColumnBatch> rows;
     private final BiFunction<String, Task, @Nullable String> standIns;
     private final Failures failures;
-    private final Map<String, List<HedgedTask>> tasksByNode = new HashMap<>();
     private final Queue<PositionRanges> covered = new ConcurrentLinkedQueue<>();
 
     /** @param standIns names another node that could run a slow node's task, or gives null */
@@ -58,46 +62,60 @@ final class Wave {
         this.failures = failures;
     }
 
-    void add(String node, Task task) {
-        tasksByNode.computeIfAbsent(node, _ -> new ArrayList<>(1)).add(new HedgedTask(tools, result, node, task, rows));
-    }
-
-    /** Blocks until all have ended. Returns the hot ranges that each covered. */
-    List<PositionRanges> run() {
+    /**
+     * Blocks until the hot ranges and the queue's files have been tried. A node's first task has its hot ranges.
+     *
+     * @return the hot ranges that each task covered
+     */
+    List<PositionRanges> run(
+            Map<String, PositionRanges> hot, FileQueue queue, BiFunction<PositionRanges, List<FilePart>, Task> tasks) {
         result.check();
-        List<HedgedTask> single = new ArrayList<>();
+        Set<String> nodes = new HashSet<>(hot.keySet());
+        nodes.addAll(queue.nodes());
+        BiFunction<String, PositionRanges, @Nullable Turn> next = (node, ranges) -> {
+            List<FilePart> parts = queue.take(node);
+            return parts.isEmpty() && ranges.isEmpty()
+                    ? null
+                    : new Turn(new HedgedTask(tools, result, node, tasks.apply(ranges, parts), rows), parts, queue);
+        };
+        List<Turn> single = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (List<HedgedTask> ofNode : tasksByNode.values()) {
-                if (ofNode.size() == 1) {
-                    single.add(ofNode.getFirst());
-                } else {
-                    Semaphore slots = new Semaphore(TASKS_PER_NODE);
-                    ofNode.forEach(task -> threads.execute(() -> runInTurn(task, slots)));
+            for (String node : nodes) {
+                Turn first = next.apply(node, hot.getOrDefault(node, PositionRanges.EMPTY));
+                Supplier<@Nullable Turn> more = () -> result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
+                if (first != null && queue.mayHaveMoreFor(node)) {
+                    threads.execute(() -> finishAll(first, more));
+                    for (int lane = 1; lane < TASKS_PER_NODE; lane++) {
+                        threads.execute(() -> finishAll(more.get(), more));
+                    }
+                } else if (first != null) {
+                    single.add(first);
                 }
             }
-            HedgedTask.startTogether(single);
+            HedgedTask.startTogether(single.stream().map(Turn::task).toList());
             finishPromptOnes(single, threads).forEach(late -> threads.execute(() -> finish(late)));
         }
         return List.copyOf(covered);
     }
 
     /** Returns those that have not answered yet. */
-    private Set<HedgedTask> finishPromptOnes(List<HedgedTask> started, ExecutorService threads) {
-        BlockingQueue<HedgedTask> answered = new LinkedBlockingQueue<>();
-        started.forEach(task -> task.original().whenStarted(() -> answered.add(task)));
-        Set<HedgedTask> waiting = new HashSet<>(started);
+    private Set<Turn> finishPromptOnes(List<Turn> started, ExecutorService threads) {
+        BlockingQueue<Turn> answered = new LinkedBlockingQueue<>();
+        started.forEach(turn -> turn.task().original().whenStarted(() -> answered.add(turn)));
+        Set<Turn> waiting = Collections.newSetFromMap(new IdentityHashMap<>());
+        waiting.addAll(started);
         Deadline prompt = Deadline.afterMillis(PROMPT_MILLIS);
         try {
             while (!waiting.isEmpty()) {
-                HedgedTask task = answered.poll(prompt.remainingMillis(), TimeUnit.MILLISECONDS);
-                if (task == null) {
+                Turn turn = answered.poll(prompt.remainingMillis(), TimeUnit.MILLISECONDS);
+                if (turn == null) {
                     break;
                 }
-                waiting.remove(task);
-                if (task.original().isOver()) {
-                    finish(task);
+                waiting.remove(turn);
+                if (turn.task().original().isOver()) {
+                    finish(turn);
                 } else {
-                    threads.execute(() -> finish(task));
+                    threads.execute(() -> finish(turn));
                 }
             }
         } catch (InterruptedException e) {
@@ -107,19 +125,18 @@ final class Wave {
         return waiting;
     }
 
-    private void runInTurn(HedgedTask task, Semaphore slots) {
-        slots.acquireUninterruptibly();
-        try {
-            finish(task);
-        } finally {
-            slots.release();
+    private void finishAll(@Nullable Turn first, Supplier<@Nullable Turn> more) {
+        for (Turn turn = first; turn != null; turn = more.get()) {
+            finish(turn);
         }
     }
 
-    private void finish(HedgedTask task) {
+    private void finish(Turn turn) {
+        HedgedTask task = turn.task();
         String node = task.original().node();
         try {
             ScanProtocol.End end = task.run(() -> standIns.apply(node, task.task()));
+            turn.queue().finished(turn.parts(), task.deliveredBytes());
             result.countTask(end);
             covered.add(end.covered());
         } catch (RuntimeException | Error e) {
@@ -129,6 +146,7 @@ final class Wave {
                     || result.deadline().hasPassed()) {
                 result.fail(failure);
             }
+            turn.queue().failed(node, turn.parts());
             failures.add(node, task.task(), failure);
         }
     }

@@ -49,10 +49,10 @@ class ReadPlannerTest {
 
     @Test
     void aNewNodeTakesFilesOnlyForItself() {
-        List<DataFile> files = files(3_000, "gone");
-        Map<String, List<DataFile>> before = ReadPlanner.assignFiles(files, members("a", "b"), false, Set.of(), "a");
-        Map<String, List<DataFile>> after =
-                ReadPlanner.assignFiles(files, members("a", "b", "c"), false, Set.of(), "a");
+        List<FilePart> files = files(3_000, "gone");
+        Map<String, List<FilePart>> before = ReadPlanner.assignFiles(files, members("a", "b"), Set.of(), "a");
+        Map<String, List<FilePart>> after =
+                ReadPlanner.assignFiles(files, members("a", "b", "c"), Set.of(), "a");
         assertThat(after.values())
                 .hasSize(3)
                 .allSatisfy(share -> assertThat(share).hasSizeBetween(900, 1_100));
@@ -61,22 +61,18 @@ class ReadPlannerTest {
     }
 
     @Test
-    void aWriterKeepsItsFilesUnlessAFullScanWouldOverloadIt() {
-        List<DataFile> files = files(300, "b");
-        assertThat(ReadPlanner.assignFiles(files, members("a", "b", "c"), false, Set.of(), "a"))
+    void aWriterKeepsItsFilesUnlessItHasFailed() {
+        List<FilePart> files = files(300, "b");
+        assertThat(ReadPlanner.assignFiles(files, members("a", "b", "c"), Set.of(), "a"))
                 .containsOnlyKeys("b");
-        assertThat(ReadPlanner.assignFiles(files, members("a", "b", "c"), true, Set.of(), "a")
-                        .values())
-                .hasSize(3)
-                .allSatisfy(share -> assertThat(share).hasSizeBetween(80, 120));
-        assertThat(ReadPlanner.assignFiles(files, members("a", "b"), false, Set.of("b"), "a"))
+        assertThat(ReadPlanner.assignFiles(files, members("a", "b"), Set.of("b"), "a"))
                 .containsOnlyKeys("a");
     }
 
-    private static List<DataFile> files(int count, String writer) {
+    private static List<FilePart> files(int count, String writer) {
         return IntStream.range(0, count)
                 .mapToObj(number -> new DataFile("file-" + number, 100 << 20, 1, 2, writer, List.of()))
-                .toList();
+.map(FilePart::whole)                .toList();
     }
 
     private static Map<String, Member> members(String... ids) {

@@ -1,5 +1,10 @@
 package io.tidewater.query.scan;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.batch.ColumnBatch;
+import java.util.stream.Stream;
+import java.util.Random;
+import io.tidewater.query.engine.Statement;
 import static io.tidewater.core.schema.ColumnType.BIGINT;
 import static io.tidewater.core.schema.ColumnType.TEXT;
 import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
@@ -118,11 +123,13 @@ class ScanRecoveryTest {
                 .hasMessageContaining("store is down");
     }
 
-    @Test
-    void aTaskWhoseNodeDiesAfterSomePagesRunsElsewhere() throws InterruptedException {
+    /** With the larger rows, the task has sent 48 MB, more than is held back on the heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 1_200_000})
+    void aTaskWhoseNodeDiesAfterSomePagesRunsElsewhere(int textBytes) throws InterruptedException {
         write(10, 10);
         table.seal("n1");
-        write(40, 100_000);
+        write(40, textBytes);
         // Its hot rows come first and fill several pages. Then it stops at its file.
         CountDownLatch atFile = new CountDownLatch(1);
         nodes.get(1).cache.beforeOpen = () -> {
@@ -174,6 +181,57 @@ class ScanRecoveryTest {
     }
 
     @Test
+    void aLargeStreamGoesOnWhenANodeDiesAfterItsFirstRowsWereRead() {
+        writeOneFileOfManyRowGroups();
+        BatchStream result = scan();
+        ColumnBatch first = result.next();
+        nodes.remove(1).close();
+        assertEveryRowOnce(Stream.concat(Stream.of(first), result.drain().stream()));
+    }
+
+    @Test
+    void aStreamWhoseLaterRowsCannotBeHadEndsInAnError() {
+        writeOneFileOfManyRowGroups();
+        BatchStream result = scan();
+        assertThat(result.next()).isNotNull();
+        nodes.forEach(node -> node.cache.storeDown = true);
+        nodes.remove(1).close();
+        assertThat(catchThrowableOfType(TidewaterException.class, result::drain).code())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*), sum(c3)::BIGINT", "count(*), 0::BIGINT"})
+    void allNodesShareOneLargeFileAndReadEachRowOnce(String totals) {
+        writeOneFileOfManyRowGroups();
+        var fragment = new ScanRequest.Fragment("r", Statement.of("SELECT %s FROM r".formatted(totals)));
+        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment);
+        Scans.Result result = nodes.getFirst().scans.scan(request, Deadline.afterMillis(30_000));
+        List<ColumnBatch> partials = result.drain();
+        assertThat(partials.stream().mapToLong(row -> row.column(0).longAt(0)).sum())
+                .isEqualTo(rowCount);
+        assertThat(partials.stream().mapToLong(row -> row.column(1).longAt(0)).sum())
+                .isEqualTo(totals.contains("sum") ? rowCount * (rowCount - 1) / 2 : 0);
+        assertThat(result.statistics().cold().files()).isEqualTo(1);
+        assertThat(result.statistics().cold().rows()).isEqualTo(rowCount);
+        assertThat(nodes).allMatch(node -> node.metric("scan_tasks_total") > 0);
+    }
+
+    /** A small cache makes tasks small. */
+    private void writeOneFileOfManyRowGroups() {
+        Random random = new Random(1);
+        for (int batch = 0; batch < 300; batch++) {
+            BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+            for (int row = 0; row < 1_000; row++) {
+                rows.addRow(rowCount++, Instant.ofEpochSecond(random.nextInt(1_000)), "x".repeat(100));
+            }
+            table.append(batch % 3, rows.buildForWrite());
+        }
+        table.seal("n1");
+        nodes.forEach(node -> node.cache.capacityBytes = 1 << 20);
+    }
+
+    @Test
     void veryLargeRowsInAFileAreSentInPagesThatFitAFrame() {
         write(3, 9 << 20);
         table.seal("n1");
@@ -194,7 +252,11 @@ class ScanRecoveryTest {
     }
 
     private void assertEveryRowOnce(BatchStream result) {
-        assertThat(result.drain().stream()
+        assertEveryRowOnce(result.drain().stream());
+    }
+
+    private void assertEveryRowOnce(Stream<ColumnBatch> batches) {
+        assertThat(batches
                         .flatMapToLong(
                                 batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
                         .sorted())

@@ -372,16 +372,6 @@ class ScanServiceTest {
     }
 
     @Test
-    void aNodeThatDiesInMidStreamFailsTheScan() {
-        write(150, 10_000);
-        table.seal("n1");
-        BatchStream result = scan(all(table.cut(), "FROM r"));
-        assertThat(result.next()).isNotNull();
-        nodes.remove(1).close();
-        assertThat(failureOf(result).code()).isEqualTo(ErrorCode.UNAVAILABLE);
-    }
-
-    @Test
     void closingEarlyStopsEveryNode() {
         write(150, 10_000);
         BatchStream result = scan(all(table.cut(), "FROM r, range(1000000)"));

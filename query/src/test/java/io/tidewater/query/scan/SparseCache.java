@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Holds exactly the bytes that were asked for, and rubbish everywhere else, so that reading a hole cannot go unnoticed. */
 final class SparseCache implements FileCache {
     final AtomicInteger leases = new AtomicInteger();
+    volatile long capacityBytes = Long.MAX_VALUE;
     volatile boolean storeDown;
     volatile Runnable beforeOpen = () -> {};
 
@@ -67,6 +68,11 @@ final class SparseCache implements FileCache {
                 leases.decrementAndGet();
             }
         };
+    }
+
+    @Override
+    public long capacityBytes() {
+        return capacityBytes;
     }
 
     private void fetch(String key, BitSet missing) {

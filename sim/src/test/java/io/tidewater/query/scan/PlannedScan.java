@@ -1,5 +1,6 @@
 package io.tidewater.query.scan;
 
+import java.util.stream.Stream;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
@@ -40,8 +41,15 @@ public final class PlannedScan {
 
     /** The files of each task. */
     public List<List<DataFile>> tasks(List<DataFile> files, ClusterState state, String coordinator, long cacheBytes) {
-        return ReadPlanner.assignFiles(files, state.members(), true, Set.of(), coordinator).values().stream()
-                .flatMap(ofNode -> ReadPlanner.tasksOf(ofNode, true, cacheBytes).stream())
+        List<FilePart> whole = files.stream().map(FilePart::whole).toList();
+        FileQueue queue = new FileQueue(
+                ReadPlanner.assignFiles(whole, state.members(), Set.of(), coordinator),
+                FileQueue.Use.SUMMARY,
+                ReadPlanner.taskSizes(FileQueue.Use.SUMMARY, cacheBytes, 1));
+        return queue.nodes().stream()
+                .sorted()
+                .flatMap(node -> Stream.generate(() -> queue.take(node)).takeWhile(task -> !task.isEmpty()))
+                .map(task -> task.stream().map(FilePart::file).toList())
                 .toList();
     }
 

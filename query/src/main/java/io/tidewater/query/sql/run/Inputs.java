@@ -205,7 +205,8 @@ final class Inputs {
             fragment = new ScanRequest.Fragment(
                     Read.Fragment.ROWS,
                     new Statement(scan.fragment().sql(), arguments.values(), joined),
-                    pruned.exact() ? scan.fragment().rollup() : null);
+                    pruned.exact() ? scan.fragment().rollup() : null,
+ scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
         }
         Cut cut = snapshot.cut(scan.table().id());
         return readers.scans()
