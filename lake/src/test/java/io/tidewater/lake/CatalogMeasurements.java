@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ import java.util.stream.LongStream;
  * entries [days] [files a day]   planning and commits on a huge table, and on an empty one
  * commits [count]                commit time and metadata size over many commits, with all upkeep running
  * durable [seconds] [min gap]    from a write until it is durable, at 10 a second
+ * writers [nodes] [files a second] [seconds]   commits and merges under many writers, with 2,000 partitions
  * </pre>
  */
 public final class CatalogMeasurements {
@@ -55,6 +57,12 @@ public final class CatalogMeasurements {
             case "entries" -> entries(Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
             case "commits" -> commits(directory, Integer.parseInt(arguments[1]));
             case "durable" -> durable(directory, Integer.parseInt(arguments[1]), arguments[2]);
+            case "writers" ->
+                writers(
+                        directory,
+                        Integer.parseInt(arguments[1]),
+                        Integer.parseInt(arguments[2]),
+                        Integer.parseInt(arguments[3]));
             default -> throw new IllegalArgumentException("Unknown measurement " + arguments[0]);
         }
         Files.delete(directory);
@@ -165,11 +173,7 @@ public final class CatalogMeasurements {
         try (LakeCluster cluster = new LakeCluster(directory, 3, Tables.readings(30), "seal.min_gap", gap);
                 Tasks writers = new Tasks()) {
             cluster.awaitDurable();
-            // Log-normal, with 50 ms at the median and 200 ms at the 99th percentile.
-            delay(
-                    cluster.store,
-                    () -> sleep((long)
-                            (50 * Math.exp(0.596 * ThreadLocalRandom.current().nextGaussian()))));
+            delay(cluster.store, CatalogMeasurements::sleepLikeAStore);
             List<CompletableFuture<Long>> waits = new ArrayList<>();
             for (int write = 0; write < 10 * seconds; write++) {
                 sleep((long) (100 * ThreadLocalRandom.current().nextExponential()));
@@ -184,6 +188,41 @@ public final class CatalogMeasurements {
                                     .sum()
                             / seconds);
         }
+    }
+
+    private static void writers(Path directory, int nodes, int filesPerSecond, int seconds) {
+        try (LakeCluster cluster = new LakeCluster(directory, nodes, Tables.readings(2_000))) {
+            cluster.awaitDurable();
+            delay(cluster.store, CatalogMeasurements::sleepLikeAStore);
+            LongAdder manifestReads = new LongAdder();
+            cluster.store.beforeGet = key -> {
+                manifestReads.add(key.endsWith(".avro") ? 1 : 0);
+                sleepLikeAStore();
+            };
+            LakeCluster.Node committer = cluster.node(0);
+            for (int file = 1; file <= seconds * filesPerSecond; file++) {
+                sleep(1_000 / filesPerSecond);
+                cluster.log.write(file % nodes, file);
+                cluster.node(file % nodes).lake().catalog().sealNow(Tables.ID);
+                if (file % (10 * filesPerSecond) == 0) {
+                    double commits = committer.metric("lake_commits_total");
+                    System.out.printf(
+                            "%d files sealed, %d in the table; %.0f commits of %.0f ms; %d manifests fetched%n",
+                            file,
+                            cluster.currentFiles().size(),
+                            commits,
+                            committer.metric("lake_commit_milliseconds_total") / commits,
+                            manifestReads.sum());
+                }
+            }
+            cluster.awaitDurable();
+            cluster.assertAllDurable();
+        }
+    }
+
+    /** Log-normal, with 50 ms at the median and 200 ms at the 99th percentile. */
+    private static void sleepLikeAStore() {
+        sleep((long) (50 * Math.exp(0.596 * ThreadLocalRandom.current().nextGaussian())));
     }
 
     private static long writeDurably(LakeCluster cluster, int partition) {

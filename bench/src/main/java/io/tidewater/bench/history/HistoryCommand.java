@@ -53,6 +53,9 @@ public abstract class HistoryCommand implements Callable<Integer> {
     @Option(names = "--order", paramLabel = "ORDER", description = "Loads by time, the default, or by meter.")
     private Backfill.Order order = Backfill.Order.TIME;
 
+    @Option(names = "--scan", paramLabel = "NAME", description = "Only this scan: by_feeder, by_hour or by_meter.")
+    private @Nullable String onlyScan;
+
     @Option(
             names = "--copies",
             paramLabel = "DIR",
@@ -68,6 +71,10 @@ public abstract class HistoryCommand implements Callable<Integer> {
         require(meters > 0, "--meters must be positive");
         require(days > 0 && days <= 36_500, "--days must be from 1 to 36500");
         require(days >= MIN_DAYS || !steps.contains(Step.LOOKUPS), "lookups need --days of at least " + MIN_DAYS);
+        List<Totals> scans = Totals.ALL.stream()
+                .filter(scan -> onlyScan == null || scan.name().equals(onlyScan))
+                .toList();
+        require(!scans.isEmpty(), "There is no scan named " + onlyScan);
         PrintWriter out = command.commandLine().getOut();
         Consumer<String> log = line -> {
             out.println(line);
@@ -80,7 +87,7 @@ public abstract class HistoryCommand implements Callable<Integer> {
                 switch (step) {
                     case LOAD -> new Backfill(client, readings, order, log).run(result);
                     case LOOKUPS -> new Lookups(client, readings).run(result, log);
-                    case SCANS -> new Scans(client, readings).run(copies, result, log);
+                    case SCANS -> new Scans(client, readings).run(scans, copies, result, log);
                 }
             }
         } catch (Timings.WrongAnswer e) {

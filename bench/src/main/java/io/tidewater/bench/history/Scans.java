@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,9 @@ final class Scans {
         this.readings = readings;
     }
 
-    void run(@Nullable Path copies, ObjectNode result, Consumer<String> log) throws SQLException {
+    void run(List<Totals> scans, @Nullable Path copies, ObjectNode result, Consumer<String> log) throws SQLException {
         try (Connection duck = copies == null ? null : open(copies)) {
-            for (Totals scan : Totals.ALL) {
+            for (Totals scan : scans) {
                 Map<Long, Total> expected = scan.expected(readings);
                 String sql = scan.sql().formatted(readings.table());
                 Timings warmUp = new Timings(scan.name() + "_warm_up");

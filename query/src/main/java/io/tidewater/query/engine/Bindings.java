@@ -182,11 +182,17 @@ final class Bindings {
             rangeHandles.add(RangeFunction.hold(files.only()));
             read = with(with(columns, Column.PARTITION), Column.POSITION);
             conditions.add("%s(%d, %s, %s)"
-                    .formatted(RangeFunction.NAME, rangeHandles.getLast(), inFile(Column.PARTITION), inFile(Column.POSITION)));
+                    .formatted(
+                            RangeFunction.NAME,
+                            rangeHandles.getLast(),
+                            inFile(Column.PARTITION),
+                            inFile(Column.POSITION)));
         }
         if (files.rows() != null) {
             conditions.add("file_row_number >= %d AND file_row_number < %d"
-                    .formatted(files.rows().first(), files.rows().first() + files.rows().count()));
+                    .formatted(
+                            files.rows().first(),
+                            files.rows().first() + files.rows().count()));
         }
         return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s)"
                 .formatted(

@@ -1,12 +1,12 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.core.batch.ResultColumn;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.tidewater.query.engine;
 
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import java.util.List;
 

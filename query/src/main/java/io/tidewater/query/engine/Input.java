@@ -49,7 +49,10 @@ public sealed interface Input {
      * @param only the positions to read, or null for every row
      * @param rows the rows to read of each file, or null for all. Row groups outside them are not touched
      */
-    record Files(List<Path> paths, @Nullable PositionRanges only, @Nullable RowSpan rows) {
+    record Files(
+            List<Path> paths,
+            @Nullable PositionRanges only,
+            @Nullable RowSpan rows) {
         public Files(List<Path> paths, @Nullable PositionRanges only) {
             this(paths, only, null);
         }

@@ -138,7 +138,9 @@ public final class Footer {
     }
 
     private int groupsBefore(long offset) {
-        return (int) groups.stream().filter(group -> group.chunks.getFirst().bytes().offset() < offset).count();
+        return (int) groups.stream()
+                .filter(group -> group.chunks.getFirst().bytes().offset() < offset)
+                .count();
     }
 
     public boolean isWhole() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FileQueue {
     private static final int MAX_TASK_PARTS = 256;
-    private static final int PARTS_PER_SHARE = 16;
+    private static final int PARTS_PER_SHARE = 32;
     private static final int TASKS_PER_QUEUE = 4;
 
     /** The coordinator merges every node's results, and a byte of those costs it about this many bytes of files. */
@@ -53,7 +53,12 @@ final class FileQueue {
 
     private static final class Backlog {
         final Deque<Queued> parts = new ArrayDeque<>();
+        final String node;
         long bytes;
+
+        Backlog(String node) {
+            this.node = node;
+        }
 
         void add(Queued queued) {
             parts.add(queued);
@@ -83,7 +88,8 @@ final class FileQueue {
         if (readers.isEmpty()) {
             return;
         }
-        long shareBytes = backlogs.values().stream().mapToLong(backlog -> backlog.bytes).sum() / readers.size();
+        long shareBytes =
+                backlogs.values().stream().mapToLong(backlog -> backlog.bytes).sum() / readers.size();
         // A power of two, so that a table which has grown a little is cut at the same places.
         long partBytes = Long.highestOneBit(Math.max(2 * sizes.leastBytes(), shareBytes / PARTS_PER_SHARE));
         Map<String, Backlog> homes = Map.copyOf(backlogs);
@@ -122,8 +128,10 @@ final class FileQueue {
     }
 
     private void add(FilePart part, String node, Collection<String> readers) {
-        List<String> others = readers.stream().filter(other -> !other.equals(node)).toList();
-        backlogOf(node).add(new Queued(part, Rendezvous.first(others, nameOf(part)).orElse(null)));
+        List<String> others =
+                readers.stream().filter(other -> !other.equals(node)).toList();
+        backlogOf(node)
+                .add(new Queued(part, Rendezvous.first(others, nameOf(part)).orElse(null)));
     }
 
     private static String nameOf(FilePart part) {
@@ -183,7 +191,7 @@ final class FileQueue {
         return Math.min(sizes.mostBytes(), Math.max(sizes.leastBytes(), bytes));
     }
 
-    /** Moves parts from the ends of the longest queues that have any for this helper. */
+    /** Moves parts from the ends of the longest queues that have any for this helper. Their node may take them back. */
     private void takeOver(String helper, Backlog own) {
         List<Backlog> longestFirst = backlogs.values().stream()
                 .filter(backlog -> backlog.bytes > 0)
@@ -197,7 +205,7 @@ final class FileQueue {
                 if (helper.equals(queued.helper())) {
                     fromEnd.remove();
                     other.bytes -= queued.part().bytes();
-                    own.add(new Queued(queued.part(), null));
+                    own.add(new Queued(queued.part(), other.node));
                 }
             }
         }
@@ -207,7 +215,8 @@ final class FileQueue {
         long readBytes = task.stream().mapToLong(FilePart::bytes).sum();
         if (use == Use.STREAM && readBytes > 0) {
             double growth = Math.min(MAX_GROWTH, (double) STREAMED_RESULT_BYTES / (resultBytes + 1));
-            advisedBytes = bounded(growth < 1 ? (long) (readBytes * growth) : Math.max(advisedBytes, (long) (readBytes * growth)));
+            advisedBytes = bounded(
+                    growth < 1 ? (long) (readBytes * growth) : Math.max(advisedBytes, (long) (readBytes * growth)));
         } else if (readBytes > 0) {
             advisedBytes = bounded(resultBytes * RESULT_WEIGHT * backlogs.size());
         }
@@ -227,6 +236,6 @@ final class FileQueue {
     }
 
     private Backlog backlogOf(String node) {
-        return backlogs.computeIfAbsent(node, _ -> new Backlog());
+        return backlogs.computeIfAbsent(node, Backlog::new);
     }
 }

@@ -1,15 +1,15 @@
 package io.tidewater.query.scan;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.core.batch.ColumnBatch;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps rows from a scan's reader for as long as there is room, so that the work which made them can still be thrown away and

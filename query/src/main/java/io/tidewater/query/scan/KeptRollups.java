@@ -1,6 +1,5 @@
 package io.tidewater.query.scan;
 
-import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -8,6 +7,7 @@ import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.scan.RollupQuestion.Answer;
 import io.tidewater.query.scan.RollupQuestion.Shape;
+import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

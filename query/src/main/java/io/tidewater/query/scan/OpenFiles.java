@@ -146,7 +146,9 @@ final class OpenFiles implements AutoCloseable {
                 footer = Footer.read(source);
                 shared.footers().put(key, footer);
             }
-            return preparation.prepare(source, footer.within(files.get(index).fromByte(), files.get(index).toByte()));
+            return preparation.prepare(
+                    source,
+                    footer.within(files.get(index).fromByte(), files.get(index).toByte()));
         } catch (IOException | IndexOutOfBoundsException e) {
             throw unreadable(index, e);
         } finally {

@@ -1,10 +1,9 @@
 package io.tidewater.query.scan;
 
-import io.tidewater.core.Rendezvous;
-import java.util.concurrent.TimeUnit;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.filter.RowFilter;
@@ -16,15 +15,12 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +180,9 @@ final class ReadPlanner {
             boolean byWriter = part.file().level() == 0
                     ? isRunning(members.get(writer)) && !failed.contains(writer)
                     : readers.contains(writer);
-            return byWriter ? writer : Rendezvous.first(readers, part.file().key()).orElse(self);
+            return byWriter
+                    ? writer
+                    : Rendezvous.first(readers, part.file().key()).orElse(self);
         }));
     }
 

@@ -1,15 +1,14 @@
 package io.tidewater.query.scan;
 
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import io.tidewater.query.scan.ScanProtocol.Task;
 import io.tidewater.query.scan.ScanProtocol.TaskId;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
@@ -17,7 +16,6 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -274,7 +272,8 @@ final class Scan {
                     fileFailure.set(failure);
                 }
             });
-            tiling.coverAll(wave.run(attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
+            tiling.coverAll(wave.run(
+                    attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
             result.check();
             unread = queue.unread();
         }
@@ -284,8 +283,8 @@ final class Scan {
         String self = tools.node().nodeId();
         Map<String, Member> members = tools.cluster().state().members();
         FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
-        FileQueue.Sizes sizes =
-                ReadPlanner.taskSizes(use, tools.cache().capacityBytes(), tools.node().cores());
+        FileQueue.Sizes sizes = ReadPlanner.taskSizes(
+                use, tools.cache().capacityBytes(), tools.node().cores());
         if (local || parts.isEmpty()) {
             return new FileQueue(Map.of(self, parts), use, sizes);
         }

@@ -37,7 +37,8 @@ public record ScanRequest(
      *     same types. A node then computes whichever of the two is quicker
      * @param streams whether the statement gives rows as it reads them, rather than at the end
      */
-    public record Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
+    public record Fragment(
+            String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
         public Fragment(String inputName, Statement statement) {
             this(inputName, statement, null);
         }

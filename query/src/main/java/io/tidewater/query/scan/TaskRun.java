@@ -1,7 +1,5 @@
 package io.tidewater.query.scan;
 
-import java.util.OptionalLong;
-import io.tidewater.query.parquet.Footer;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -12,6 +10,7 @@ import io.tidewater.query.engine.RangeLookup;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.parquet.FileRead;
+import io.tidewater.query.parquet.Footer;
 import io.tidewater.query.scan.ScanProtocol.StoredFile;
 import io.tidewater.query.scan.ScanProtocol.Task;
 import io.tidewater.query.scan.ScanStatistics.Tier;
@@ -23,7 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -227,7 +226,8 @@ final class TaskRun {
             }
         }
         runFragment(new Input.TableRows(job.columns(), List.of(), inputs, job.floor()));
-        return OptionalLong.of(all.stream().mapToLong(file -> file.footer().rowCount()).sum());
+        return OptionalLong.of(
+                all.stream().mapToLong(file -> file.footer().rowCount()).sum());
     }
 
     /** Returns how many rows were in the pages that it read. */

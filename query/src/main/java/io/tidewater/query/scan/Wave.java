@@ -1,16 +1,14 @@
 package io.tidewater.query.scan;
 
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.function.Supplier;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.scan.ScanProtocol.Task;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -20,10 +18,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +80,8 @@ final class Wave {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (String node : nodes) {
                 Turn first = next.apply(node, hot.getOrDefault(node, PositionRanges.EMPTY));
-                Supplier<@Nullable Turn> more = () -> result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
+                Supplier<@Nullable Turn> more =
+                        () -> result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
                 if (first != null && queue.mayHaveMoreFor(node)) {
                     threads.execute(() -> finishAll(first, more));
                     for (int lane = 1; lane < TASKS_PER_NODE; lane++) {

@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FileQueueTest {
     private static final long MIB = 1 << 20;
     private static final FileQueue.Sizes SIZES = new FileQueue.Sizes(8 * MIB, 1_024 * MIB);
-    private static final List<String> NODES = IntStream.range(0, 24).mapToObj(number -> "n" + number).toList();
+    private static final List<String> NODES =
+            IntStream.range(0, 24).mapToObj(number -> "n" + number).toList();
 
     private final Random random = new Random(7);
 
@@ -35,7 +36,8 @@ class FileQueueTest {
     }
 
     private static FileQueue queueOf(List<FilePart> files, Use use) {
-        return new FileQueue(files.stream().collect(Collectors.groupingBy(part -> part.file().writer())), use, SIZES);
+        return new FileQueue(
+                files.stream().collect(Collectors.groupingBy(part -> part.file().writer())), use, SIZES);
     }
 
     private static long bytesOf(List<FilePart> parts) {
@@ -92,8 +94,8 @@ class FileQueueTest {
             read.addAll(queue.unread());
             read.sort(Comparator.comparingLong(FilePart::fromByte));
             Map<DataFile, Long> ends = new HashMap<>();
-            read.forEach(part -> assertThat(ends.merge(part.file(), part.bytes(), Long::sum))
-                    .isEqualTo(part.toByte()));
+            read.forEach(part ->
+                    assertThat(ends.merge(part.file(), part.bytes(), Long::sum)).isEqualTo(part.toByte()));
             files.forEach(file -> assertThat(ends).containsEntry(file.file(), file.bytes()));
         }
     }

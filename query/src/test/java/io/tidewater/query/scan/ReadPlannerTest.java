@@ -51,8 +51,7 @@ class ReadPlannerTest {
     void aNewNodeTakesFilesOnlyForItself() {
         List<FilePart> files = files(3_000, "gone");
         Map<String, List<FilePart>> before = ReadPlanner.assignFiles(files, members("a", "b"), Set.of(), "a");
-        Map<String, List<FilePart>> after =
-                ReadPlanner.assignFiles(files, members("a", "b", "c"), Set.of(), "a");
+        Map<String, List<FilePart>> after = ReadPlanner.assignFiles(files, members("a", "b", "c"), Set.of(), "a");
         assertThat(after.values())
                 .hasSize(3)
                 .allSatisfy(share -> assertThat(share).hasSizeBetween(900, 1_100));
@@ -72,7 +71,8 @@ class ReadPlannerTest {
     private static List<FilePart> files(int count, String writer) {
         return IntStream.range(0, count)
                 .mapToObj(number -> new DataFile("file-" + number, 100 << 20, 1, 2, writer, List.of()))
-.map(FilePart::whole)                .toList();
+                .map(FilePart::whole)
+                .toList();
     }
 
     private static Map<String, Member> members(String... ids) {

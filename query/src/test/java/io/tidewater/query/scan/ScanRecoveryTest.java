@@ -1,10 +1,5 @@
 package io.tidewater.query.scan;
 
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.batch.ColumnBatch;
-import java.util.stream.Stream;
-import java.util.Random;
-import io.tidewater.query.engine.Statement;
 import static io.tidewater.core.schema.ColumnType.BIGINT;
 import static io.tidewater.core.schema.ColumnType.TEXT;
 import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
@@ -13,11 +8,14 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Statement;
 import io.tidewater.query.parquet.SampleRows;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -32,12 +30,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -256,8 +256,7 @@ class ScanRecoveryTest {
     }
 
     private void assertEveryRowOnce(Stream<ColumnBatch> batches) {
-        assertThat(batches
-                        .flatMapToLong(
+        assertThat(batches.flatMapToLong(
                                 batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
                         .sorted())
                 .isEqualTo(LongStream.range(0, rowCount).boxed().toList());

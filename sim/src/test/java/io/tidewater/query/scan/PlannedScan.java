@@ -1,6 +1,5 @@
 package io.tidewater.query.scan;
 
-import java.util.stream.Stream;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
@@ -10,6 +9,7 @@ import io.tidewater.spi.lake.DataFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** One scan's decisions, by {@link ReadPlanner} and {@link Tiling}, for a simulation that does the reading. */
 public final class PlannedScan {

@@ -206,7 +206,7 @@ final class Inputs {
                     Read.Fragment.ROWS,
                     new Statement(scan.fragment().sql(), arguments.values(), joined),
                     pruned.exact() ? scan.fragment().rollup() : null,
- scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
+                    scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
         }
         Cut cut = snapshot.cut(scan.table().id());
         return readers.scans()
