@@ -88,7 +88,7 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
-      <version>42.7.13</version>
+      <version>${pgjdbc.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -15,6 +15,18 @@ import picocli.CommandLine.Option;
 public final class CheckOptions {
     private static final int REPLICAS = 3;
     private static final int MAX_PRODUCERS = 10_000;
+    private static final Map<String, String> TIGHT = Map.ofEntries(
+            Map.entry("hot.max_bytes", "4MiB"),
+            Map.entry("hot.window_bytes", "1MiB"),
+            Map.entry("seal.interval", "1s"),
+            Map.entry("compaction.fan_in", "3"),
+            Map.entry("gc.grace", "1s"),
+            Map.entry("gc.sweep_interval", "2s"),
+            Map.entry("catalog.snapshot_retention", "10s"),
+            Map.entry("view.save_interval", "1s"),
+            Map.entry("view.delete_after", "2s"),
+            Map.entry("cluster.snapshot_every", "20"),
+            Map.entry("cache.max_bytes", "128MiB"));
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to go on starting faults. Default: 120")
     int seconds = 120;
@@ -38,11 +50,23 @@ public final class CheckOptions {
     int nodes = 3;
 
     @Option(
+            names = "--voters",
+            paramLabel = "N",
+            description = "How many of the nodes are controllers: 3 or 5. Default: 3")
+    int voters = 3;
+
+    @Option(
+            names = "--tight",
+            description =
+                    "Small buffers and short intervals, so that sealing, compaction, collection and eviction run hard.")
+    boolean tight;
+
+    @Option(
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks, drain and store.")
+                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks, drain, replace and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
@@ -62,13 +86,19 @@ public final class CheckOptions {
         return nodes;
     }
 
+    public int voters() {
+        return voters;
+    }
+
     /** 0 for any. */
     public int port() {
         return port;
     }
 
     public Map<String, String> settings() {
-        return settings;
+        Map<String, String> all = new TreeMap<>(tight ? TIGHT : Map.of());
+        all.putAll(settings);
+        return all;
     }
 
     void validate() {
@@ -76,17 +106,26 @@ public final class CheckOptions {
             throw new IllegalArgumentException(
                     "--seconds, --rate, --partitions and --producers must be positive, and --producers at most 10,000");
         }
-        if (nodes <= REPLICAS && faultKinds().contains(FaultKind.DRAIN)) {
-            throw new IllegalArgumentException(
-                    "A drain needs --nodes 4 or more, so that the replicas have somewhere to go");
+        if ((voters != 3 && voters != 5) || voters > nodes) {
+            throw new IllegalArgumentException("--voters must be 3 or 5, and at most --nodes");
         }
+        if (!faultKinds().stream().allMatch(this::isPossible)) {
+            throw new IllegalArgumentException(
+                    "drain needs --nodes 4 or more, so that the replicas have somewhere to go, and replace a node that is no voter");
+        }
+    }
+
+    private boolean isPossible(FaultKind kind) {
+        return switch (kind) {
+            case DRAIN -> nodes > REPLICAS;
+            case REPLACE -> nodes > voters;
+            default -> true;
+        };
     }
 
     List<FaultKind> faultKinds() {
         if (faults.equals(List.of("all"))) {
-            return Arrays.stream(FaultKind.values())
-                    .filter(kind -> kind != FaultKind.DRAIN || nodes > REPLICAS)
-                    .toList();
+            return Arrays.stream(FaultKind.values()).filter(this::isPossible).toList();
         }
         return faults.equals(List.of("none"))
                 ? List.of()
@@ -103,7 +142,11 @@ public final class CheckOptions {
                 "--rate=" + rate,
                 "--partitions=" + partitions,
                 "--nodes=" + nodes,
+                "--voters=" + voters,
                 "--faults=" + String.join(",", faults)));
+        if (tight) {
+            arguments.add("--tight");
+        }
         settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         return arguments;
     }

@@ -6,6 +6,13 @@ import java.util.concurrent.CancellationException;
 public final class Pause {
     private Pause() {}
 
+    /** For a library that reports an interrupt as a failure of its own. */
+    public static void endIfInterrupted() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException();
+        }
+    }
+
     public static void millis(long millis) {
         try {
             Thread.sleep(millis);

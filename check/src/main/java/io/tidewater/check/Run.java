@@ -1,5 +1,6 @@
 package io.tidewater.check;
 
+import io.tidewater.check.client.Http;
 import io.tidewater.check.fault.FaultKind;
 import io.tidewater.check.fault.Injector;
 import io.tidewater.check.fault.Network;
@@ -8,7 +9,6 @@ import io.tidewater.check.fault.Schedule;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.History;
-import io.tidewater.check.load.Http;
 import io.tidewater.check.load.Schema;
 import io.tidewater.check.load.Workload;
 import java.io.IOException;
@@ -57,7 +57,7 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
             history.record(event);
             out.printf("%7.1f s  %s%n", history.nowMicros() / 1e6, describe(event, history.nowMicros()));
         };
-        Workload workload = new Workload(http, history, testbed.nodes(), options.partitions, seeds.split());
+        Workload workload = new Workload(testbed, http, history, options.partitions, seeds.split());
         Progress progress = new Progress(testbed, http, history, workload, events);
         testbed.start(Testbed.STORE);
         testbed.nodes().forEach(testbed::start);

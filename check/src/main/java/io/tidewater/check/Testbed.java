@@ -10,8 +10,12 @@ public interface Testbed {
 
     List<String> nodes();
 
-    /** Of the process's HTTP port. A node's port for its peers is the next one. */
+    /** Of the process's HTTP port. A node's port for its peers and native clients is the next one, and then comes PostgreSQL's. */
     URI urlOf(String name);
+
+    String storeAccessKey();
+
+    String storeSecretKey();
 
     /** The folder with all of a process's state. */
     Path stateOf(String name);

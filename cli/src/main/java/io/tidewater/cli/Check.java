@@ -25,7 +25,8 @@ final class Check extends CheckCommand {
         Plan plan = options.port() == 0
                 ? Plan.onFreePorts(options.nodes(), options.settings())
                 : Plan.of(options.nodes(), options.port(), options.settings());
-        LocalCluster cluster = LocalCluster.create(directory, plan).launchingWith(launcher);
+        LocalCluster cluster = LocalCluster.create(directory, plan.withVoters(options.voters()))
+                .launchingWith(launcher);
         // The cluster reads its plan from disk for each address, which is too slow for every request.
         Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
         return new LocalTestbed(cluster, plan.nodeIds(), urls);
@@ -35,6 +36,8 @@ final class Check extends CheckCommand {
     protected List<String> selfCommand() {
         return List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Tidewater.class.getName());
@@ -44,6 +47,16 @@ final class Check extends CheckCommand {
         @Override
         public URI urlOf(String name) {
             return Objects.requireNonNull(urls.get(name));
+        }
+
+        @Override
+        public String storeAccessKey() {
+            return cluster.plan().accessKey();
+        }
+
+        @Override
+        public String storeSecretKey() {
+            return cluster.plan().secretKey();
         }
 
         @Override

@@ -76,7 +76,7 @@ final class SpareCarriers implements AutoCloseable {
         }
         if (scheduler.getParallelism() > before) {
             LOG.info(
-                    "All {} carriers of virtual threads were blocked. It took {} to go on",
+                    "All {} carriers of virtual threads were blocked or starved. It took {} to go on",
                     before,
                     scheduler.getParallelism());
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.TestCluster.Result;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +29,12 @@ class CheckTest {
 
         assertThat(run.exitCode()).as(run.out() + run.err()).isZero();
         assertThat(run.out()).contains("recovered in", "duplicate=", "not_written=", ", 0 violations");
+        for (String via : List.of("http", "native", "postgres")) {
+            assertThat(run.out()).containsPattern(via + " write .*replicated=");
+        }
+        for (String via : List.of("http", "native", "postgres", "iceberg")) {
+            assertThat(run.out()).containsPattern(via + " read table .*ok=");
+        }
         Result again = TestCluster.run("check", "--judge=" + folder.resolve("history.jsonl.gz"));
         assertThat(run.out()).endsWith(again.out());
         assertThat(again.exitCode()).isZero();

@@ -35,7 +35,7 @@ class DependencyRulesTest {
                 .whereLayer("store")
                 .mayNotAccessAnyLayer()
                 .whereLayer("check")
-                .mayNotAccessAnyLayer()
+                .mayOnlyAccessLayers("core", "client")
                 .whereLayer("spi")
                 .mayOnlyAccessLayers("core")
                 .whereLayer("client")
@@ -71,7 +71,8 @@ class DependencyRulesTest {
                         "org.duckdb..", "io.tidewater.query.engine..")
                 .forEach((library, home) -> noClasses()
                         .that()
-                        .resideOutsideOfPackage(home)
+                        // The checker reads the store as an outside engine would.
+                        .resideOutsideOfPackages(home, "io.tidewater.check.client..")
                         .should()
                         .dependOnClassesThat()
                         .resideInAPackage(library)

@@ -15,6 +15,7 @@ public enum FaultKind {
     CORRUPT_DISK(Group.DISK),
     LOSE_ALL_DISKS(Group.DISK),
     DRAIN(Group.OTHER),
+    REPLACE(Group.OTHER),
     STORE(Group.OTHER);
 
     public enum Group {

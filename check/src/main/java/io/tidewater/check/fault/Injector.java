@@ -2,10 +2,10 @@ package io.tidewater.check.fault;
 
 import io.tidewater.check.Pause;
 import io.tidewater.check.Testbed;
+import io.tidewater.check.client.Http;
 import io.tidewater.check.fault.FaultKind.Group;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.History;
-import io.tidewater.check.load.Http;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +94,7 @@ public final class Injector {
                 drained.add(node);
                 progress.awaitOperation("drain", node);
             }
+            case REPLACE -> replace(testbed.nodes().getLast());
             case STORE -> spoilStore(random);
         }
         return kind.group() != Group.OTHER && kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS;
@@ -176,6 +177,17 @@ public final class Injector {
         kill(FaultKind.OLD_DISK, List.of(node));
         testbed.wipe(node);
         Files.move(copy, disk);
+    }
+
+    /** Takes a node that is no voter out of the cluster for good. What is started later under its name is new to the cluster. */
+    private void replace(String node) {
+        announce(FaultKind.REPLACE, node);
+        progress.awaitOperation("drain", node);
+        progress.awaitNoReplicas(node);
+        stopped.add(node);
+        testbed.stop(node);
+        progress.awaitOperation("remove", node);
+        testbed.wipe(node);
     }
 
     /** Takes them in turn from any start, so that a short run meets as many as it can. */

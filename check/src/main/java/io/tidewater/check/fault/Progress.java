@@ -3,11 +3,12 @@ package io.tidewater.check.fault;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.Pause;
 import io.tidewater.check.Testbed;
+import io.tidewater.check.client.Http;
+import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
-import io.tidewater.check.load.Http;
-import io.tidewater.check.load.Http.Reply;
 import io.tidewater.check.load.Schema;
 import io.tidewater.check.load.Workload;
 import java.util.List;
@@ -55,7 +56,13 @@ public final class Progress {
     void awaitOperation(String action, String node) {
         await(
                 RECOVERY_MILLIS,
-                () -> failureOf(http.post(node, "/v1/cluster/" + action, Map.of("node", node), CALL_MILLIS)));
+                () -> failureOf(http.post(
+                        testbed.nodes().getFirst(), "/v1/cluster/" + action, Map.of("node", node), CALL_MILLIS)));
+    }
+
+    void awaitNoReplicas(String node) {
+        Sql.Question question = Sql.Question.of("FROM system.nodes WHERE replicas = 0 AND node_id = '" + node + "'");
+        await(RECOVERY_MILLIS, () -> unless(!http.ask(node, question).rows().isEmpty(), node + " to be drained"));
     }
 
     /** While one node is out, another must come to read every partition. */

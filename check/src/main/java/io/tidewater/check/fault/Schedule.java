@@ -58,7 +58,7 @@ public final class Schedule {
 
     private void playOnNodes(FaultKind main, SplittableRandom random) throws IOException {
         String node = any(nodes, random);
-        boolean storeToo = kinds.contains(FaultKind.STORE) && random.nextInt(3) == 0;
+        boolean storeToo = kinds.contains(FaultKind.STORE) && random.nextInt(3) == 0 && main != FaultKind.REPLACE;
         if (storeToo) {
             injector.inject(FaultKind.STORE, node, random.split());
             Pause.millis(random.nextLong(3_000));

@@ -1,8 +1,12 @@
 package io.tidewater.check.history;
 
+import static java.util.stream.Collectors.joining;
+
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * One batch of rows. They follow from its ID, which no other batch of the run has, so a history need not hold them.
@@ -13,6 +17,10 @@ public record Batch(long id, int producer, long sequence) {
     /** Marked rows lie before this time, and no others. */
     public static final LocalDateTime ORIGIN = LocalDateTime.of(2027, 1, 1, 0, 0);
 
+    /** Such a batch is sent once, and no call can settle it. */
+    public static final int NO_PRODUCER = -1;
+
+    private static final String COLUMNS = "batch,producer,seq,line,amount,ts,note";
     private static final int LARGE_ONE_IN = 100;
     private static final int LARGE_ROWS = 1_000;
     private static final int SMALL_ROWS = 8;
@@ -34,24 +42,36 @@ public record Batch(long id, int producer, long sequence) {
         return digest;
     }
 
+    /** Its rows, each with the table's first columns in order. */
+    public List<List<Object>> values() {
+        return IntStream.range(0, rows()).mapToObj(this::valuesOf).toList();
+    }
+
     public String toCsv() {
-        StringBuilder csv = new StringBuilder("batch,producer,seq,line,amount,ts,note\n");
-        for (int line = 0, rows = rows(); line < rows; line++) {
-            int amount = amountOf(line);
-            LocalDateTime time = isMarked(amount) ? ORIGIN.minusDays(30 + amount % 31) : ORIGIN.plusSeconds(id / 100);
-            String note = isMarked(amount) ? "Oil leak at transformer " : "leak of oil near transformer ";
-            csv.append("%d,%d,%d,%d,%d,%s,%s%d\n"
-                    .formatted(
-                            id,
-                            producer,
-                            sequence,
-                            line,
-                            amount,
-                            DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time),
-                            note,
-                            amount % 1_000));
-        }
-        return csv.toString();
+        return values().stream()
+                .map(row -> row.stream().map(Batch::textOf).collect(joining(",")))
+                .collect(joining("\n", COLUMNS + "\n", "\n"));
+    }
+
+    public String toInsert(String table) {
+        return values().stream()
+                .map(row -> row.stream()
+                        .map(value -> value instanceof Number ? textOf(value) : "'" + textOf(value) + "'")
+                        .collect(joining(", ", "(", ")")))
+                .collect(joining(", ", "INSERT INTO %s (%s) VALUES ".formatted(table, COLUMNS), ""));
+    }
+
+    private List<Object> valuesOf(int line) {
+        int amount = amountOf(line);
+        LocalDateTime time = isMarked(amount) ? ORIGIN.minusDays(30 + amount % 31) : ORIGIN.plusSeconds(id / 100);
+        String note = isMarked(amount) ? "Oil leak at transformer " : "leak of oil near transformer ";
+        return List.of(id, producer, sequence, line, amount, time, note + amount % 1_000);
+    }
+
+    private static String textOf(Object value) {
+        return value instanceof LocalDateTime time
+                ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time)
+                : value.toString();
     }
 
     private int amountOf(int line) {

@@ -103,25 +103,44 @@ public sealed interface Event {
      */
     record Listing(Call call, List<Placed> batches, boolean complete) implements Exchange {}
 
-    /** A statement about one of the side tables, which hold no rows. */
+    /** A statement about one of the side tables or spare columns, which hold no values. Either's name is in {@code table}. */
     record Definition(Call call, Verb verb, String table) implements Exchange {
+        public static final String COLUMN_PREFIX = "spare_";
+
         public enum Verb {
             CREATE,
+            ALTER,
             DROP,
             SELECT
         }
+
+        public boolean foundNothing() {
+            return call.failedWith(Call.NOT_FOUND)
+                    || (table.startsWith(COLUMN_PREFIX) && call.failedWith("INVALID_SQL"));
+        }
     }
+
+    /** A durable write to the table that has a retention. */
+    record RecentWrite(Call call) implements Exchange {}
+
+    /**
+     * One query of that table and its view.
+     *
+     * @param replay whether it was at an earlier result's cut
+     * @param owed that result, or else the acknowledged rows that were still too young to go when the answer came
+     */
+    record RecentRead(Call call, boolean replay, Span owed, Span table, Span view) implements Exchange {}
 
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 1;
+        public static final int FORMAT = 2;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */
     record Fault(String name, String detail, boolean abrupt) implements Event {
         /** Whether it is an operator's routine change to the node that {@code detail} names. */
         public boolean planned() {
-            return name.equals("restart") || name.equals("drain");
+            return name.equals("restart") || name.equals("drain") || name.equals("replace");
         }
     }
 

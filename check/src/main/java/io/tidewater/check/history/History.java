@@ -44,14 +44,28 @@ public final class History implements AutoCloseable {
 
     /** Makes an exchange and records it, both within the given era. */
     public <T extends Event> T record(int expectedEra, Supplier<T> exchange) {
+        return during(expectedEra, () -> {
+            T event = exchange.get();
+            record(event);
+            return event;
+        });
+    }
+
+    /** Holds the era open for exchanges that record themselves. */
+    public void within(int expectedEra, Runnable exchanges) {
+        during(expectedEra, () -> {
+            exchanges.run();
+            return exchanges;
+        });
+    }
+
+    private <T> T during(int expectedEra, Supplier<T> work) {
         eraLock.readLock().lock();
         try {
             if (era != expectedEra) {
                 throw new EraEnded();
             }
-            T event = exchange.get();
-            record(event);
-            return event;
+            return work.get();
         } finally {
             eraLock.readLock().unlock();
         }

@@ -1,17 +1,27 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.history.Call;
+import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Definition.Verb;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.SplittableRandom;
 
-/** Creates and drops small tables beside the main one, and looks for them on every node. No name is used twice. */
+/**
+ * Creates and drops small tables beside the main one, adds, widens, renames and drops columns of the main one, and looks for
+ * each on every node. No name is used twice.
+ */
 final class Definer {
     private static final int LIVE_TABLES = 4;
+    private static final int LIVE_COLUMNS = 2;
+    private static final int TABLES_PER_COLUMN = 4;
+    private static final String ALTER = "ALTER TABLE " + Schema.TABLE;
 
     private final Session session;
     private final SplittableRandom random;
+    /** Those that may exist. */
+    private final Deque<String> columns = new ArrayDeque<>();
+
     private int created;
 
     Definer(Session session, SplittableRandom random) {
@@ -21,35 +31,69 @@ final class Definer {
 
     void step() {
         int number = created++;
-        change(Verb.CREATE, number);
+        change(Verb.CREATE, "side_" + number, "CREATE TABLE %s (x BIGINT) WITH (partitions = 1)");
         if (number >= LIVE_TABLES) {
-            change(Verb.DROP, number - LIVE_TABLES);
+            change(Verb.DROP, "side_" + (number - LIVE_TABLES), "DROP TABLE %s");
         }
-        send(session.anyNode(random), Verb.SELECT, Math.max(0, number - random.nextInt(2 * LIVE_TABLES)));
-    }
-
-    private void change(Verb verb, int number) {
-        if (send(session.anyNode(random), verb, number).succeeded()) {
-            send(session.anyNode(random), Verb.SELECT, number);
+        lookFor("side_" + Math.max(0, number - random.nextInt(2 * LIVE_TABLES)));
+        if (number % TABLES_PER_COLUMN == 0) {
+            changeColumns(Definition.COLUMN_PREFIX + number);
         }
     }
 
-    private Call send(String node, Verb verb, int number) {
-        String table = "side_" + number;
-        String sql = switch (verb) {
-            case CREATE -> "CREATE TABLE " + table + " (x BIGINT) WITH (partitions = 1)";
-            case DROP -> "DROP TABLE " + table;
-            case SELECT -> "SELECT count(*) FROM " + table;
-        };
-        return session.history
-                .record(
-                        session.history.era(),
-                        () -> new Definition(
-                                session.http
-                                        .post(node, "/v1/sql", Map.of("sql", sql), Session.TIMEOUT_MILLIS)
-                                        .call(),
-                                verb,
-                                table))
-                .call();
+    private void changeColumns(String column) {
+        columns.add(column);
+        if (change(Verb.CREATE, column, ALTER + " ADD COLUMN %s INTEGER").call().succeeded()) {
+            if (random.nextBoolean()) {
+                change(Verb.ALTER, column, ALTER + " ALTER COLUMN %s TYPE BIGINT");
+            } else {
+                rename(column, column + "_renamed");
+            }
+        }
+        while (columns.size() > LIVE_COLUMNS) {
+            Definition drop = change(Verb.DROP, columns.getFirst(), ALTER + " DROP COLUMN %s");
+            if (!drop.call().succeeded() && !drop.foundNothing()) {
+                return;
+            }
+            columns.removeFirst();
+        }
+    }
+
+    /** It drops one name and creates another. */
+    private void rename(String column, String newName) {
+        columns.add(newName);
+        Definition renamed = change(Verb.DROP, column, ALTER + " RENAME COLUMN %s TO " + newName);
+        if (renamed.call().succeeded()) {
+            session.history.record(new Definition(renamed.call(), Verb.CREATE, newName));
+            lookFor(newName);
+        }
+    }
+
+    private Definition change(Verb verb, String name, String template) {
+        Definition change = send(verb, name, template.formatted(name));
+        if (change.call().succeeded()) {
+            lookFor(name);
+        }
+        return change;
+    }
+
+    private void lookFor(String name) {
+        send(
+                Verb.SELECT,
+                name,
+                name.startsWith(Definition.COLUMN_PREFIX)
+                        ? "SELECT count(%s) FROM %s WHERE batch = -1".formatted(name, Schema.TABLE)
+                        : "SELECT count(*) FROM " + name);
+    }
+
+    private Definition send(Verb verb, String name, String sql) {
+        return session.history.record(
+                session.history.era(),
+                () -> new Definition(
+                        session.http
+                                .ask(session.anyNode(random), Sql.Question.of(sql))
+                                .call(),
+                        verb,
+                        name));
     }
 }

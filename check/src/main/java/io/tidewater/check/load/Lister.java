@@ -1,10 +1,10 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Event.Listing;
 import io.tidewater.check.history.Placed;
-import io.tidewater.check.load.Http.Reply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,32 +1,34 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.client.Sql;
+import io.tidewater.check.client.Sql.Answer;
+import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Receipt;
-import io.tidewater.check.load.Http.Reply;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Queries and waits of every kind, with tokens that are fresh, old or lost. */
+/** Queries and waits of every kind and through every interface, with tokens that are fresh, old or lost. */
 final class Reader {
     private static final List<Source> WHOLE_SOURCES = List.of(Source.TABLE, Source.VIEW, Source.SEARCH, Source.TIME);
 
     private final Session session;
+    private final List<Sql> interfaces;
     private final SplittableRandom random;
 
     Reader(Session session, SplittableRandom random) {
         this.session = session;
+        this.interfaces = session.newInterfaces();
         this.random = random;
     }
 
@@ -49,27 +51,30 @@ final class Reader {
         }
     }
 
-    /** Returns whether the node answered. */
-    boolean read(String node, Source source, @Nullable Receipt after, @Nullable Cut at, boolean staleOk) {
-        Map<String, Object> arguments = new HashMap<>();
-        arguments.put(
-                "sql", Schema.digests(source, after == null ? 0 : after.batch().id()));
-        arguments.put("stale_ok", staleOk);
-        if (after != null) {
-            arguments.put("after", List.of(after.token()));
-        }
-        if (at != null) {
-            arguments.put("at", List.of(at.token()));
-        }
+    /** Returns whether the node answered over HTTP. */
+    boolean canRead(String node, Source source) {
+        return read(session.http, node, source, null, null, false);
+    }
+
+    private void read(String node, Source source, @Nullable Receipt after, @Nullable Cut at, boolean staleOk) {
+        read(anyInterface(), node, source, after, at, staleOk);
+    }
+
+    private boolean read(
+            Sql sql, String node, Source source, @Nullable Receipt after, @Nullable Cut at, boolean staleOk) {
+        Question question = new Question(
+                Schema.digests(source, after == null ? 0 : after.batch().id()),
+                after == null ? null : after.token(),
+                at == null ? null : at.token(),
+                staleOk);
         Call call = session.history
                 .record(session.history.era(), () -> {
-                    Reply reply = query(node, arguments);
-                    Read read = new Read(
-                            reply.call(), source, after, at, staleOk, behindOf(reply), digestsOf(reply, source));
-                    if (source == Source.TABLE && reply.call().succeeded()) {
-                        session.cuts.add(cutOf(reply));
+                    Answer answer = sql.ask(node, question);
+                    if (source == Source.TABLE && !answer.cut().isEmpty()) {
+                        session.cuts.add(cutOf(answer));
                     }
-                    return read;
+                    return new Read(
+                            answer.call(), source, after, at, staleOk, answer.behind(), digestsOf(answer, source));
                 })
                 .call();
         if (after != null && call.failedWith(Call.POSITION_LOST)) {
@@ -80,15 +85,15 @@ final class Reader {
 
     /** One query has one cut, so its second part is recorded as a read at the cut that its first part shows. */
     private void readTableWith(String node, Source other) {
-        String sql = Schema.digests(Source.TABLE, 0) + " UNION ALL " + Schema.digests(other, 0);
+        Question both = Question.of(Schema.digests(Source.TABLE, 0) + " UNION ALL " + Schema.digests(other, 0));
         session.history.record(session.history.era(), () -> {
-            Reply reply = query(node, Map.of("sql", sql));
-            if (reply.call().succeeded()) {
+            Answer answer = anyInterface().ask(node, both);
+            if (answer.call().succeeded()) {
                 session.history.record(
-                        new Read(reply.call(), other, null, cutOf(reply), false, Set.of(), digestsOf(reply, other)));
+                        new Read(answer.call(), other, null, cutOf(answer), false, Set.of(), digestsOf(answer, other)));
             }
             return new Read(
-                    reply.call(), Source.TABLE, null, null, false, behindOf(reply), digestsOf(reply, Source.TABLE));
+                    answer.call(), Source.TABLE, null, null, false, answer.behind(), digestsOf(answer, Source.TABLE));
         });
     }
 
@@ -96,27 +101,19 @@ final class Reader {
         return random.nextInt(5) == 0 ? session.lostReceipts.pick() : session.receipts.pick();
     }
 
-    private Reply query(String node, Map<String, ?> arguments) {
-        return session.http.post(node, "/v1/sql", arguments, Session.TIMEOUT_MILLIS);
+    private Sql anyInterface() {
+        return interfaces.get(random.nextInt(interfaces.size()));
     }
 
-    private Cut cutOf(Reply reply) {
+    private Cut cutOf(Answer answer) {
         long[] positions = new long[session.partitions];
-        digestsOf(reply, Source.TABLE).forEach((partition, digest) -> positions[partition] = digest.last());
-        return new Cut(session.history.era(), reply.body().path("cut").asText(), positions);
+        digestsOf(answer, Source.TABLE).forEach((partition, digest) -> positions[partition] = digest.last());
+        return new Cut(session.history.era(), answer.cut(), positions);
     }
 
-    private static Set<Integer> behindOf(Reply reply) {
-        Set<Integer> behind = new TreeSet<>();
-        reply.body()
-                .path("behind")
-                .forEach(laggard -> behind.add(laggard.path("partition").asInt()));
-        return behind;
-    }
-
-    private static Map<Integer, Digest> digestsOf(Reply reply, Source source) {
+    static Map<Integer, Digest> digestsOf(Answer answer, Source source) {
         Map<Integer, Digest> digests = new TreeMap<>();
-        for (JsonNode row : reply.body().path("rows")) {
+        for (JsonNode row : answer.rows()) {
             if (row.get(0).asText().equals(source.name())) {
                 digests.merge(row.get(1).asInt(), digestAt(row, 2), Digest::plus);
             }

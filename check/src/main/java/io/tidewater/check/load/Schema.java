@@ -3,14 +3,23 @@ package io.tidewater.check.load;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Event.Source;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 
-/** The checker's table, view and index, and the SQL that reads them. */
+/** The checker's tables, views and index, and the SQL that reads them. */
 public final class Schema {
-    public static final String TABLE_PATH = "/v1/tables/facts";
+    static final String TABLE = "facts";
+    public static final String TABLE_PATH = "/v1/tables/" + TABLE;
     public static final List<String> STAGES =
             List.of("accepted", "replicated", "queryable", "durable", "view:totals", "index:notes");
+
+    static final String RECENT = "recent";
+    static final Duration RETENTION = Duration.ofSeconds(8);
+    /** One row, with the table's {@code Span} and then the view's. */
+    static final String RECENT_SPANS = """
+            FROM (SELECT count(*) AS a, min(n) AS b, max(n) AS c FROM recent),
+              (SELECT sum(numbers) AS d, min(lowest) AS e, max(highest) AS f FROM parities)""";
 
     private Schema() {}
 
@@ -21,7 +30,13 @@ public final class Schema {
                   ts TIMESTAMP NOT NULL, note TEXT) WITH (partitions = %d, time = 'ts', key = 'batch')""".formatted(partitions),
                 "CREATE MATERIALIZED VIEW totals AS SELECT _partition AS part, date_trunc('day', ts) AS day, "
                         + Digest.SQL + " FROM facts GROUP BY 1, 2",
-                "CREATE SEARCH INDEX notes ON facts (note)");
+                "CREATE SEARCH INDEX notes ON facts (note)",
+                """
+                CREATE TABLE recent (n BIGINT NOT NULL, ts TIMESTAMPTZ NOT NULL)
+                  WITH (partitions = 1, time = 'ts', retention = '%d seconds')""".formatted(RETENTION.toSeconds()),
+                """
+                CREATE MATERIALIZED VIEW parities AS
+                  SELECT n % 2 AS parity, count(*) AS numbers, min(n) AS lowest, max(n) AS highest FROM recent GROUP BY 1""");
     }
 
     /** Gives rows of the source's name, a partition and its {@link Digest}. Only {@link Source#KEY} uses the batch. */

@@ -1,9 +1,9 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.history.Event.Cut;
 import io.tidewater.check.history.Event.Watermarks;
-import io.tidewater.check.load.Http.Reply;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -1,11 +1,18 @@
 package io.tidewater.check.load;
 
 import io.tidewater.check.Pause;
+import io.tidewater.check.Testbed;
+import io.tidewater.check.client.Http;
+import io.tidewater.check.client.Iceberg;
+import io.tidewater.check.client.Native;
+import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
@@ -17,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** All the clients of a run, each on a virtual thread. */
 public final class Workload {
     private static final int READERS = 6;
+    private static final int POSTGRES_WRITERS = 6;
+    private static final long RETAIN_GAP_MILLIS = 500;
     private static final long READ_GAP_MILLIS = 50;
     private static final long WATCH_GAP_MILLIS = 40;
     private static final long DEFINE_GAP_MILLIS = 1_000;
@@ -26,14 +35,17 @@ public final class Workload {
 
     private final Session session;
     private final SplittableRandom random;
+    private final Iceberg iceberg;
     private final Reader probe;
     private final CountDownLatch stopWriting = new CountDownLatch(1);
     private final List<Thread> producers = new ArrayList<>();
     private final List<Thread> observers = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> crash = new AtomicReference<>();
 
-    public Workload(Http http, History history, List<String> nodes, int partitions, SplittableRandom random) {
-        this.session = new Session(http, history, nodes, partitions);
+    public Workload(Testbed testbed, Http http, History history, int partitions, SplittableRandom random)
+            throws IOException {
+        this.session = new Session(testbed, http, new Native(testbed, history), history, partitions);
+        this.iceberg = new Iceberg(testbed, http, history);
         this.random = random;
         this.probe = new Reader(session, random.split());
     }
@@ -45,7 +57,7 @@ public final class Workload {
                 .sum();
         for (int number = 0; number < producerCount; number++) {
             double share = 0.5 / producerCount + 0.5 / (number + 1) / harmonic;
-            Producer producer = new Producer(session, number, random.split());
+            Runnable producer = producerOf(number);
             SplittableRandom pace = random.split();
             producers.add(launch(() -> produce(producer, 1e6 / (share * writesPerSecond), pace)));
         }
@@ -55,6 +67,26 @@ public final class Workload {
         session.nodes.forEach(node -> observe(new Watcher(session, node, random.split())::step, WATCH_GAP_MILLIS));
         observe(new Definer(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
+        observe(new Retainer(session, random.split())::step, RETAIN_GAP_MILLIS);
+        SplittableRandom outside = random.split();
+        observe(() -> readFromOutside(session.anyNode(outside)), LIST_GAP_MILLIS);
+    }
+
+    /** A quarter use the Java client, and a few PostgreSQL's protocol. Both have some of the busiest. */
+    private Runnable producerOf(int number) {
+        if (number % 4 == 1) {
+            return new NativeProducer(session, number, random.split())::step;
+        }
+        return number % 4 == 2 && number / 4 < POSTGRES_WRITERS
+                ? new PostgresWriter(session, random.split())::step
+                : new HttpProducer(session, number, random.split())::step;
+    }
+
+    private void readFromOutside(String node) {
+        session.history.record(session.history.era(), () -> {
+            Iceberg.Scan scan = iceberg.scan(node, Schema.TABLE);
+            return new Read(scan.call(), Source.TABLE, null, null, false, Set.of(), scan.digests());
+        });
     }
 
     public boolean hasWrittenSince(long micros) {
@@ -67,7 +99,7 @@ public final class Workload {
 
     /** Makes one recorded read of every partition. It is for one thread only. */
     public boolean canRead(String node, Source source) {
-        return probe.read(node, source, null, null, false);
+        return probe.canRead(node, source);
     }
 
     /** Lets each producer settle what it has sent, and send no more. */
@@ -80,22 +112,25 @@ public final class Workload {
     }
 
     /** Fails if a client died of a bug in the checker, since the history then proves less than it seems to. */
-    public void stop() throws InterruptedException {
+    public void stop() throws InterruptedException, IOException {
         List<Thread> all = new ArrayList<>(producers);
         all.addAll(observers);
         all.forEach(Thread::interrupt);
         for (Thread thread : all) {
             thread.join(Duration.ofSeconds(1));
         }
-        if (crash.get() != null) {
-            throw new IllegalStateException("One of the checker's clients failed", crash.get());
+        Throwable failure = crash.get();
+        session.nativeClient.close();
+        iceberg.close();
+        if (failure != null) {
+            throw new IllegalStateException("One of the checker's clients failed: " + failure, failure);
         }
     }
 
-    private void produce(Producer producer, double meanGapMicros, SplittableRandom pace) {
+    private void produce(Runnable producer, double meanGapMicros, SplittableRandom pace) {
         try {
             while (!stopWriting.await((long) (pace.nextExponential() * meanGapMicros), TimeUnit.MICROSECONDS)) {
-                producer.step();
+                producer.run();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

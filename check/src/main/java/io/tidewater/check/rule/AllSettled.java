@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** By the end, every batch that may have been written has had a final answer. */
+/** By the end, every producer's batch that may have been written has had a final answer. */
 final class AllSettled implements Rule {
     private final BitSet settled = new BitSet();
     private final Set<Batch> uncertain = new LinkedHashSet<>();
@@ -19,6 +19,7 @@ final class AllSettled implements Rule {
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {
         switch (entry.event()) {
+            case Write write when write.batch().producer() == Batch.NO_PRODUCER -> {}
             // No answer can make a batch under a used sequence any less written than it is.
             case Write write
             when write.reaches(Level.REPLICATED) || write.purpose() == Event.Purpose.IMPOSTOR -> settle(write.batch());

@@ -2,16 +2,18 @@ package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Status;
 import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
+import io.tidewater.check.history.Via;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Whatever an acknowledgment, status, wait or watermark called durable is in the same place after a restore. */
+/** Whatever an acknowledgment, status, wait or watermark called durable, or an outside reader saw, is in the same place after a restore. */
 final class DurableKept implements Rule {
     private final Map<Integer, Long> durablePositions = new HashMap<>();
     private final Set<Batch> durableBatches = new HashSet<>();
@@ -48,6 +50,10 @@ final class DurableKept implements Rule {
         switch (entry.event()) {
             case Write write when write.reaches(Level.DURABLE) -> durableBatches.add(write.batch());
             case Status status when status.written() == Level.DURABLE -> durableBatches.add(status.batch());
+            case Read read
+            when read.call().via() == Via.ICEBERG ->
+                read.digests()
+                        .forEach((partition, digest) -> durablePositions.merge(partition, digest.last(), Math::max));
             default -> {}
         }
     }

@@ -6,8 +6,10 @@ import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Exchange;
 import io.tidewater.check.history.Event.Read;
+import io.tidewater.check.history.Event.RecentRead;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Write;
+import io.tidewater.check.history.Via;
 import java.util.Map;
 import java.util.Set;
 
@@ -28,11 +30,18 @@ final class ErrorsProper implements Rule {
         if (failure.status() != PASSING.getOrDefault(failure.code(), -1)
                 && !earnedBy(exchange).contains(failure.code())) {
             violations.add("The request did not earn " + failure.code());
-        } else if ((failure.status() == 429 || failure.status() == 503) && !failure.hinted()) {
+        } else if ((failure.status() == 429 || failure.status() == 503)
+                && !failure.hinted()
+                && mustHint(exchange.call())) {
             violations.add("A refusal has no retry hint");
         } else if (exchange instanceof Write && !OUTCOMES.contains(failure.outcome())) {
             violations.add("A failed write has no outcome");
         }
+    }
+
+    /** The Java client has followed the hints by itself, and Iceberg's errors have no place for one. */
+    private static boolean mustHint(Call call) {
+        return call.via() == Via.HTTP || call.via() == Via.POSTGRES;
     }
 
     private static Set<String> earnedBy(Exchange exchange) {
@@ -44,7 +53,10 @@ final class ErrorsProper implements Rule {
                     case FENCED -> Set.of("FENCED");
                     case IMPOSTOR -> Set.of("SEQUENCE_REUSED");
                 };
-            case Definition definition when definition.verb() != Definition.Verb.CREATE -> Set.of(Call.NOT_FOUND);
+            case Definition definition
+            when definition.verb() != Definition.Verb.CREATE ->
+                definition.foundNothing() ? Set.of(Call.NOT_FOUND, "INVALID_SQL") : Set.of();
+            case RecentRead read when read.replay() -> Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Read read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

@@ -17,7 +17,8 @@ final class ExactlyOnce implements Rule {
                 violations.add("A batch is there twice: %s and %s".formatted(ledger.find(batch), placed));
             } else if (!placed.digest().equals(batch.digest(placed.first(), Long.MAX_VALUE, false))) {
                 violations.add("These are not the %d rows that were sent: %s".formatted(batch.rows(), placed));
-            } else if (previous == null ? batch.sequence() != 0 : !follows(placed, previous)) {
+            } else if (batch.producer() != Batch.NO_PRODUCER
+                    && (previous == null ? batch.sequence() != 0 : !follows(placed, previous))) {
                 violations.add(
                         "A producer's batches are out of sequence: %s comes after %s".formatted(placed, previous));
             }

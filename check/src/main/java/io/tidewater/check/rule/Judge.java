@@ -24,6 +24,8 @@ public final class Judge {
             new TokensHonoured(),
             new ReadsExact(),
             new ReadsFresh(),
+            new OutsideReadsDurable(),
+            new RetentionExact(),
             new WatermarksRise(),
             new StatusFinal(),
             new RefusalsAddNothing(),
@@ -46,8 +48,9 @@ public final class Judge {
     Verdict judge(Iterator<Entry> ahead, Iterator<Entry> behind) {
         if (!ahead.hasNext()
                 || !(ahead.next().event() instanceof Event.Began began)
-                || began.format() != Event.Began.FORMAT) {
-            throw new IllegalArgumentException("This is not a history of format " + Event.Began.FORMAT);
+                || began.format() > Event.Began.FORMAT) {
+            throw new IllegalArgumentException(
+                    "This is not a history of format %d or earlier".formatted(Event.Began.FORMAT));
         }
         behind.next();
         for (int era = 0; ahead.hasNext(); era++) {

@@ -4,6 +4,7 @@ import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.Via;
 
 /** A read has all that any client knew to be replicated before it began, but for partitions that it lists as behind. */
 final class ReadsFresh implements Rule {
@@ -19,7 +20,9 @@ final class ReadsFresh implements Rule {
         if (entry.event() instanceof Read read && read.call().succeeded()) {
             if (!read.staleOk() && !read.behind().isEmpty()) {
                 violations.add("A read is behind without stale_ok");
-            } else if (read.at() == null && read.source() != Source.KEY) {
+            } else if (read.at() == null
+                    && read.source() != Source.KEY
+                    && read.call().via() != Via.ICEBERG) {
                 check(read, ledger, violations);
             }
         }

@@ -32,7 +32,7 @@ public final class Verdict {
     }
 
     public void print(PrintWriter out) {
-        counts.forEach((kind, outcomes) -> out.printf("%-14s %s%n", kind, outcomes));
+        counts.forEach((kind, outcomes) -> out.printf("%-21s %s%n", kind, outcomes));
         examples.forEach((rule, lines) -> {
             out.printf("%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));
             lines.forEach(line -> out.println("  " + line));
@@ -76,7 +76,7 @@ public final class Verdict {
     private static String kindOf(Event.Exchange exchange) {
         String kind =
                 exchange.getClass().getSimpleName() + (exchange instanceof Event.Read read ? " " + read.source() : "");
-        return kind.toLowerCase(Locale.ROOT);
+        return (exchange.call().via() + " " + kind).toLowerCase(Locale.ROOT);
     }
 
     private static String successOf(Event.Exchange exchange) {

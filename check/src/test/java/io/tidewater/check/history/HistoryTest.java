@@ -19,7 +19,7 @@ class HistoryTest {
     @Test
     void canBeReadUpToTheLastFaultWhileItIsWritten() throws IOException {
         Receipt receipt = new Receipt(new Batch(1, 2, 3), 4, 5, "token");
-        Call call = new Call("n1", 7, new Call.Failure(503, "UNAVAILABLE", "two\nlines", "", true));
+        Call call = new Call(Via.HTTP, "n1", 7, new Call.Failure(503, "UNAVAILABLE", "two\nlines", "", true));
         List<Event> events = List.of(
                 new Event.Read(call, Event.Source.VIEW, receipt, null, true, Set.of(4), Map.of(4, new Digest(1, 2, 3))),
                 new Event.Fault("kill", "n1", true));

@@ -19,6 +19,7 @@ import io.tidewater.check.history.Event.Definition.Verb;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.Span;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -285,8 +286,62 @@ class RulesTest {
     }
 
     @TestFactory
-    Stream<DynamicTest> definitions() {
+    Stream<DynamicTest> outsideReads() {
         return Stream.of(
+                allows(
+                        "a snapshot without a row that is only replicated",
+                        story -> story.readFromOutside(Digest.EMPTY).listed(A)),
+                catches(
+                        "OutsideReadsDurable",
+                        "a snapshot without a durable row",
+                        story -> story.watermark("durable", A.position())
+                                .readFromOutside(Digest.EMPTY)
+                                .listed(A)),
+                catches(
+                        "ReadsExact",
+                        "a snapshot with a file twice",
+                        story -> story.readFromOutside(digestOf(false, A, A)).listed(A)),
+                catches(
+                        "DurableKept",
+                        "a snapshot's row that a restore loses",
+                        story -> story.readFromOutside(digestOf(false, A))
+                                .listed(A)
+                                .restore()
+                                .listed()));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> retention() {
+        Span older = Span.of(6, 4, 9);
+        Span newer = Span.of(3, 7, 9);
+        Span holed = Span.of(5, 4, 9);
+        return Stream.of(
+                allows("rows that stay beyond their time", story -> story.readRecent(false, newer, older, older)),
+                catches(
+                        "RetentionExact",
+                        "rows that go too soon",
+                        story -> story.readRecent(false, older, newer, newer)),
+                catches("RetentionExact", "a gap", story -> story.readRecent(false, newer, holed, holed)),
+                catches(
+                        "RetentionExact",
+                        "a view with another floor",
+                        story -> story.readRecent(false, newer, newer, older)),
+                catches(
+                        "RetentionExact",
+                        "a replay with other rows",
+                        story -> story.readRecent(true, newer, older, older)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> definitions() {
+        String column = Event.Definition.COLUMN_PREFIX + 1;
+        return Stream.of(
+                catches(
+                        "DefinitionsKept",
+                        "an added column that is not known",
+                        story -> story.add(new Event.Definition(story.call(null), Verb.CREATE, column))
+                                .add(new Event.Definition(
+                                        story.call(error(400, "INVALID_SQL", "")), Verb.SELECT, column))),
                 catches(
                         "DefinitionsKept",
                         "a table lost in a restore",

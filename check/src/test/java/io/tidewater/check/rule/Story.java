@@ -12,6 +12,8 @@ import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.Span;
+import io.tidewater.check.history.Via;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,7 @@ final class Story {
     }
 
     Call call(Failure failure) {
-        return new Call("n1", entries.size() * STEP_MICROS - 1, failure);
+        return new Call(Via.HTTP, "n1", entries.size() * STEP_MICROS - 1, failure);
     }
 
     Story add(Event event) {
@@ -85,6 +87,15 @@ final class Story {
     Story read(Source source, Receipt after, Long at, Digest digest) {
         Cut cut = at == null ? null : new Cut(0, "cut", new long[] {at});
         return add(new Event.Read(call(null), source, after, cut, false, Set.of(), Map.of(0, digest)));
+    }
+
+    Story readFromOutside(Digest digest) {
+        Call call = new Call(Via.ICEBERG, "n1", call(null).startMicros(), null);
+        return add(new Event.Read(call, Source.TABLE, null, null, false, Set.of(), Map.of(0, digest)));
+    }
+
+    Story readRecent(boolean replay, Span owed, Span table, Span view) {
+        return add(new Event.RecentRead(call(null), replay, owed, table, view));
     }
 
     Story watermark(String stage, long position) {

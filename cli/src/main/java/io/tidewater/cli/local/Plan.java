@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a local cluster consists of. The store has the first port, and each node has the next four.
  *
+ * @param voters how many of the first nodes are controllers; an earlier release left it out
  * @param settings those that the operator gave, for every node
  */
-public record Plan(int format, int nodes, int port, Map<String, String> settings, String accessKey, String secretKey) {
+public record Plan(
+        int format, int nodes, int voters, int port, Map<String, String> settings, String accessKey, String secretKey) {
     public static final int VOTERS = 3;
     public static final int DEFAULT_PORT = 7400;
     static final String HOST = "127.0.0.1";
@@ -44,12 +46,13 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
                         "A local cluster chooses %s itself. To set it, run each node with 'node'".formatted(key));
             }
         }
+        voters = Math.max(voters, VOTERS);
         settings = Map.copyOf(settings);
     }
 
     /** A plan with fresh keys for the store. */
     public static Plan of(int nodes, int port, Map<String, String> settings) {
-        return new Plan(FORMAT, nodes, port, settings, Secrets.randomHex(10), Secrets.randomHex(20));
+        return new Plan(FORMAT, nodes, VOTERS, port, settings, Secrets.randomHex(10), Secrets.randomHex(20));
     }
 
     /** A plan on ports that are free at this moment. */
@@ -69,7 +72,11 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
     }
 
     public Plan with(int nodeCount, Map<String, String> newSettings) {
-        return new Plan(format, nodeCount, port, newSettings, accessKey, secretKey);
+        return new Plan(format, nodeCount, voters, port, newSettings, accessKey, secretKey);
+    }
+
+    public Plan withVoters(int count) {
+        return new Plan(format, nodes, count, port, settings, accessKey, secretKey);
     }
 
     public List<String> nodeIds() {
@@ -113,11 +120,11 @@ public record Plan(int format, int nodes, int port, Map<String, String> settings
         all.put("node.id", nodeId);
         all.put("node.host", HOST);
         all.put("node.port", Integer.toString(firstPortOf(nodeId)));
-        all.put("node.roles", nodeIds().indexOf(nodeId) < VOTERS ? "controller,ingest,query" : "ingest,query");
+        all.put("node.roles", nodeIds().indexOf(nodeId) < voters ? "controller,ingest,query" : "ingest,query");
         all.put(
                 "cluster.voters",
                 nodeIds().stream()
-                        .limit(VOTERS)
+                        .limit(voters)
                         .map(voter -> voter + "@" + HOST + ":" + firstPortOf(voter))
                         .collect(Collectors.joining(",")));
         all.put("store.url", storeUrl());

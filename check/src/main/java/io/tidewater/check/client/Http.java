@@ -1,4 +1,4 @@
-package io.tidewater.check.load;
+package io.tidewater.check.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +8,7 @@ import io.tidewater.check.Testbed;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.History;
+import io.tidewater.check.history.Via;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -15,17 +16,19 @@ import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Sends one request to one process, once. A failure is a value, since most are expected. */
-public final class Http implements AutoCloseable {
+/** Sends one request to one process, once. */
+public final class Http implements Sql, AutoCloseable {
     /** How much longer than its {@code timeout_ms} a node is given to answer. */
-    static final long SLACK_MILLIS = 1_000;
+    public static final long SLACK_MILLIS = 1_000;
 
     private static final int CLIENTS = 7;
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -64,11 +67,27 @@ public final class Http implements AutoCloseable {
     }
 
     /** After {@code patienceMillis} it hangs up, whatever the node is doing. */
-    Reply post(String node, String path, String contentType, String body, long patienceMillis) {
+    public Reply post(String node, String path, String contentType, String body, long patienceMillis) {
         return send(
                 node,
                 request(node, path).header("Content-Type", contentType).POST(BodyPublishers.ofString(body)),
                 patienceMillis);
+    }
+
+    @Override
+    public Answer ask(String node, Question question) {
+        Map<String, Object> arguments = Map.of(
+                "sql", question.sql(),
+                "stale_ok", question.staleOk(),
+                "after", Stream.ofNullable(question.after()).toList(),
+                "at", Stream.ofNullable(question.at()).toList());
+        Reply reply = post(node, "/v1/sql", arguments, TIMEOUT_MILLIS);
+        JsonNode body = reply.body();
+        Set<Integer> behind = body.path("behind")
+                .valueStream()
+                .map(laggard -> laggard.path("partition").asInt())
+                .collect(Collectors.toSet());
+        return new Answer(reply.call(), body.path("rows"), body.path("cut").asText(), behind);
     }
 
     @Override
@@ -90,7 +109,7 @@ public final class Http implements AutoCloseable {
             HttpResponse<String> response = pending.get(patienceMillis, TimeUnit.MILLISECONDS);
             body = JSON.readTree(response.body());
             if (response.statusCode() == 200) {
-                return new Reply(new Call(process, startMicros, null), body);
+                return new Reply(new Call(Via.HTTP, process, startMicros, null), body);
             }
             body = body.has("error") ? body.get("error") : body;
             failure = new Failure(
@@ -101,8 +120,7 @@ public final class Http implements AutoCloseable {
                     body.path("retry_after_ms").isNumber()
                             && response.headers().firstValue("Retry-After").isPresent());
         } catch (ExecutionException | TimeoutException e) {
-            failure =
-                    new Failure(0, Call.NO_ANSWER, String.valueOf(e.getCause() == null ? e : e.getCause()), "", false);
+            failure = Failure.noAnswer(String.valueOf(e.getCause() == null ? e : e.getCause()));
         } catch (JsonProcessingException e) {
             failure = new Failure(0, "NOT_JSON", e.getOriginalMessage(), "", false);
         } catch (InterruptedException _) {
@@ -111,6 +129,6 @@ public final class Http implements AutoCloseable {
         } finally {
             pending.cancel(true);
         }
-        return new Reply(new Call(process, startMicros, failure), body);
+        return new Reply(new Call(Via.HTTP, process, startMicros, failure), body);
     }
 }

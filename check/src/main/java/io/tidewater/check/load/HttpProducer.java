@@ -2,6 +2,9 @@ package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.Pause;
+import io.tidewater.check.client.Http;
+import io.tidewater.check.client.Http.Reply;
+import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event.Purpose;
@@ -10,7 +13,6 @@ import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
-import io.tidewater.check.load.Http.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * It never sends a batch again once it has given it up, so a batch that turns up after all can be told from its
  * successor under the same sequence.
  */
-final class Producer {
+final class HttpProducer {
     private static final double LOST_ANSWERS = 0.05;
     private static final double SHORT_TIMEOUTS = 0.06;
     private static final int SHORT_TIMEOUT_MILLIS = 12;
@@ -38,7 +40,7 @@ final class Producer {
     private boolean inStep = true;
     private @Nullable Batch lastWritten;
 
-    Producer(Session session, int number, SplittableRandom random) {
+    HttpProducer(Session session, int number, SplittableRandom random) {
         this.session = session;
         this.number = number;
         this.random = random;
@@ -52,21 +54,19 @@ final class Producer {
             }
             double choice = random.nextDouble();
             if (choice < 0.03 && lastWritten != null) {
-                write(lastWritten, Purpose.IN_ORDER, anyLevel(), generation);
+                write(lastWritten, Purpose.IN_ORDER, Session.anyLevel(random), generation);
             } else if (choice < 0.04 && lastWritten != null) {
-                write(session.newBatch(number, lastWritten.sequence()), Purpose.IMPOSTOR, anyLevel(), generation);
+                write(
+                        session.newBatch(number, lastWritten.sequence()),
+                        Purpose.IMPOSTOR,
+                        Session.anyLevel(random),
+                        generation);
             } else {
-                settleAll(sendNew(anyLevel()));
+                settleAll(sendNew(Session.anyLevel(random)));
             }
         } catch (History.EraEnded _) {
             inStep = false;
         }
-    }
-
-    /** Few are durable, since each one seals a file and so keeps the hot tier short. */
-    private Level anyLevel() {
-        double choice = random.nextDouble();
-        return choice < 0.002 ? Level.DURABLE : choice < 0.25 ? Level.ACCEPTED : Level.REPLICATED;
     }
 
     private List<Write> sendNew(Level level) {
@@ -175,8 +175,14 @@ final class Producer {
         Reply reply = session.http.post(
                 session.anyNode(random),
                 Schema.TABLE_PATH + "/status",
-                Map.of("producer", name(), "sequence", batch.sequence(), "generation", attemptGeneration),
-                random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Session.TIMEOUT_MILLIS);
+                Map.of(
+                        "producer",
+                        Session.nameOf(number),
+                        "sequence",
+                        batch.sequence(),
+                        "generation",
+                        attemptGeneration),
+                random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Sql.TIMEOUT_MILLIS);
         JsonNode body = reply.body();
         return new Status(
                 reply.call(),
@@ -189,19 +195,23 @@ final class Producer {
 
     private Write write(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
         Write write = session.history.record(era, () -> send(batch, purpose, level, attemptGeneration));
-        if (write.receipt() != null) {
-            session.receipts.add(write.receipt());
-        }
+        session.offer(write);
         return write;
     }
 
     private Write send(Batch batch, Purpose purpose, Level level, long attemptGeneration) {
         // Of the short timeouts, half are the node's, and in the other half the client hangs up.
         double choice = random.nextDouble() / SHORT_TIMEOUTS;
-        long timeoutMillis = choice < 0.5 ? shortMillis() : Session.TIMEOUT_MILLIS;
+        long timeoutMillis = choice < 0.5 ? shortMillis() : Sql.TIMEOUT_MILLIS;
         long patienceMillis = choice >= 0.5 && choice < 1 ? shortMillis() : timeoutMillis + Http.SLACK_MILLIS;
         String path = "%s/rows?producer=%s&sequence=%d&level=%s&generation=%d&timeout_ms=%d"
-                .formatted(Schema.TABLE_PATH, name(), batch.sequence(), level.text(), attemptGeneration, timeoutMillis);
+                .formatted(
+                        Schema.TABLE_PATH,
+                        Session.nameOf(number),
+                        batch.sequence(),
+                        level.text(),
+                        attemptGeneration,
+                        timeoutMillis);
         Reply reply = session.http.post(session.anyNode(random), path, "text/csv", batch.toCsv(), patienceMillis);
         JsonNode body = reply.body();
         Receipt receipt = reply.call().succeeded()
@@ -226,10 +236,6 @@ final class Producer {
 
     private static @Nullable Level levelOf(JsonNode body) {
         return body.hasNonNull("level") ? Level.parse(body.get("level").asText()) : null;
-    }
-
-    private String name() {
-        return "producer-" + number;
     }
 
     private long shortMillis() {

@@ -1,0 +1,95 @@
+package io.tidewater.check.load;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.check.client.Sql;
+import io.tidewater.check.history.Event.RecentRead;
+import io.tidewater.check.history.Event.RecentWrite;
+import io.tidewater.check.history.Span;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the numbers from 0, with the time, to a table that keeps them for seconds. It reads that table with its view, now and at
+ * earlier cuts. Each number is durable before the next is sent, so that a restore takes none back.
+ */
+final class Retainer {
+    private static final int KEPT_CUTS = 8;
+
+    private record Earlier(String cut, Span rows) {}
+
+    private final Session session;
+    private final List<Sql> interfaces;
+    private final SplittableRandom random;
+    /** By number. */
+    private final List<Instant> times = new ArrayList<>();
+
+    private final Deque<Earlier> cuts = new ArrayDeque<>();
+    private int written;
+
+    Retainer(Session session, SplittableRandom random) {
+        this.session = session;
+        this.interfaces = session.newInterfaces();
+        this.random = random;
+    }
+
+    void step() {
+        if (session.history.record(session.history.era(), this::write).call().succeeded()) {
+            written++;
+        }
+        session.history.record(session.history.era(), () -> read(null));
+        if (!cuts.isEmpty()) {
+            Earlier earlier = List.copyOf(cuts).get(random.nextInt(cuts.size()));
+            session.history.record(session.history.era(), () -> read(earlier));
+        }
+    }
+
+    private RecentWrite write() {
+        if (times.size() == written) {
+            times.add(Instant.now());
+        }
+        String path = "/v1/tables/%s/rows?producer=clock&sequence=%d&level=durable&timeout_ms=%d"
+                .formatted(Schema.RECENT, written, Sql.TIMEOUT_MILLIS);
+        String csv = "n,ts\n%d,%s\n".formatted(written, times.getLast());
+        return new RecentWrite(session.http
+                .post(session.anyNode(random), path, "text/csv", csv, Sql.TIMEOUT_MILLIS)
+                .call());
+    }
+
+    private RecentRead read(@Nullable Earlier earlier) {
+        Sql.Question question =
+                new Sql.Question(Schema.RECENT_SPANS, null, earlier == null ? null : earlier.cut(), false);
+        Sql.Answer answer = interfaces.get(random.nextInt(interfaces.size())).ask(session.anyNode(random), question);
+        JsonNode row = answer.rows().path(0);
+        Span table = spanAt(row, 0);
+        if (earlier == null && !answer.cut().isEmpty()) {
+            cuts.addFirst(new Earlier(answer.cut(), table));
+            if (cuts.size() > KEPT_CUTS) {
+                cuts.removeLast();
+            }
+        }
+        return new RecentRead(
+                answer.call(), earlier != null, earlier == null ? young() : earlier.rows(), table, spanAt(row, 3));
+    }
+
+    /** The acknowledged rows that retention cannot have reached yet. */
+    private Span young() {
+        Instant oldest = Instant.now().minus(Schema.RETENTION);
+        int first = written;
+        while (first > 0 && times.get(first - 1).isAfter(oldest)) {
+            first--;
+        }
+        return Span.of(written - first, first, written - 1);
+    }
+
+    private static Span spanAt(JsonNode row, int column) {
+        return Span.of(
+                row.path(column).asLong(),
+                row.path(column + 1).asLong(),
+                row.path(column + 2).asLong());
+    }
+}
