@@ -102,8 +102,8 @@ public final class LogPart implements AutoCloseable {
         return hot;
     }
 
-    public boolean isDiskFull() {
-        return disk.isFull();
+    public boolean isDiskFullOrHung() {
+        return disk.isFullOrHung();
     }
 
     public SealSource sealSource() {

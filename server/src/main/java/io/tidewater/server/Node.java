@@ -158,7 +158,7 @@ public final class Node implements AutoCloseable {
                 LoadMeter.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
         timer.scheduleWithFixedDelay(
-                new Impairment(store::isKnownDown, log::isDiskFull, control::reportImpaired),
+                new Impairment(store::isKnownDown, log::isDiskFullOrHung, control::reportImpaired),
                 0,
                 Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);

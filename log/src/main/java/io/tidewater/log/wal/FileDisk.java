@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -29,12 +30,15 @@ import org.slf4j.LoggerFactory;
 public final class FileDisk implements Disk, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
 
+    private static final long OVERDUE_MILLIS = 1_000;
+
     private final Path folder;
     private final Executor logThread;
     private final ExecutorService syncs = singleThread("log-sync");
     private final ExecutorService chores = singleThread("log-chores");
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
     private volatile boolean full;
+    private volatile @Nullable Deadline syncOverdue;
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
     public FileDisk(Path folder, Executor logThread) {
@@ -93,14 +97,19 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
     }
 
-    /** Whether the last attempt to add a file failed. */
-    public boolean isFull() {
-        return full;
+    /** Whether the last attempt to add a file failed, or a sync hangs. */
+    public boolean isFullOrHung() {
+        Deadline overdue = syncOverdue;
+        return full || (overdue != null && overdue.hasPassed());
     }
 
     @Override
     public void sync(Runnable work, Runnable done) {
-        syncs.execute(() -> perform(work, done));
+        syncs.execute(() -> {
+            syncOverdue = Deadline.afterMillis(OVERDUE_MILLIS);
+            perform(work, done);
+            syncOverdue = null;
+        });
     }
 
     @Override
