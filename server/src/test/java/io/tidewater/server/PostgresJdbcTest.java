@@ -80,7 +80,7 @@ class PostgresJdbcTest {
                 true,
                 Integer.MIN_VALUE,
                 Long.MAX_VALUE,
-                0.15625f,
+                0.1f,
                 -1.25e-300,
                 new BigDecimal("-1234567890123456789000000.00010"),
                 LocalDate.of(1969, 12, 31),
@@ -89,11 +89,13 @@ class PostgresJdbcTest {
                 "it's \\ \"é\" 🌊; --",
                 new byte[] {0, 1, '\\', -1},
                 new UUID(-2, 1));
+        // As text, the driver declares a float to be a double, which PostgreSQL too would find unequal to the stored
+        // REAL.
         try (Connection typed = open(2, mode);
                 PreparedStatement insert =
                         typed.prepareStatement("INSERT INTO " + table + " VALUES (?" + ", ?".repeat(11) + ")");
                 PreparedStatement select = typed.prepareStatement("SELECT * FROM " + table
-                        + " WHERE (a, b, c, d, e, f, g, h, i, j, k, l) = (?" + ", ?".repeat(11) + ")")) {
+                        + " WHERE (a, b, c, d, e, f, g, h, i, j, k, l) = (?, ?, ?, ?::REAL" + ", ?".repeat(8) + ")")) {
             for (int index = 0; index < values.size(); index++) {
                 insert.setObject(index + 1, values.get(index));
                 select.setObject(index + 1, values.get(index));

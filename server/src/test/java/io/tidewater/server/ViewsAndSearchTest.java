@@ -70,6 +70,23 @@ class ViewsAndSearchTest {
     }
 
     @Test
+    void noStageSticksOnARecordWithoutRowsOrOnRowsThatItLeavesOut() {
+        cluster.sql(0, "CREATE TABLE sparse (id INTEGER, note TEXT) WITH (partitions = 1)");
+        cluster.sql(
+                0,
+                "CREATE MATERIALIZED VIEW negatives AS SELECT id, count(*) AS n FROM sparse WHERE id < 0 GROUP BY 1");
+        cluster.sql(0, "CREATE SEARCH INDEX no_words ON sparse (note)");
+        cluster.write(0, "sparse", "producer=p&sequence=0", "{\"id\": 1}").ok();
+        JsonNode fenced = cluster.post(0, "/v1/tables/sparse/status", Map.of("producer", "p", "sequence", 1))
+                .ok();
+        assertThat(fenced.get("state").asText()).isEqualTo("not_written");
+
+        List<String> end = List.of(cluster.sql(0, "FROM sparse").get("cut").asText());
+        List.of("durable", "view:negatives", "index:no_words").forEach(stage -> await(end, stage));
+        assertThat(rows("FROM negatives")).isEqualTo("[]");
+    }
+
+    @Test
     void viewsAndIndexesApplyTheRetentionFloor() {
         createTable("recent", ", retention = '20 days'");
         cluster.sql(0, "CREATE MATERIALIZED VIEW recent_load AS " + PER_MINUTE.formatted("recent"));
