@@ -48,6 +48,8 @@ CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
     "never-fails-over": ("Failover", "if (successors.isEmpty())", "if (true)"),
     "displaced-run-stays-out": ("Link", "displaced || !isRegistered()", "!isRegistered()"),
+    "acts-on-an-earlier-runs-state": ("Link", "member.runId() == runId &&", ""),
+    "activates-on-an-old-report": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
     "started-epochs-go-unreported": ("Link", "group(started)", "List.of()"),
 }
 COMMITTER_BUGS = {

@@ -9,13 +9,16 @@ import io.tidewater.control.link.Link;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.ControlState;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.Batches;
 import io.tidewater.log.sim.Calm;
 import io.tidewater.log.sim.ControlPlane;
+import io.tidewater.log.sim.Promises.Invariant;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
 import io.tidewater.log.sim.World;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.HashMap;
@@ -36,11 +39,13 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         final SimNode node;
         final Member member;
         final Link link;
+        final long versionAtStart;
         ClusterState published = ClusterState.UNKNOWN;
         long syncedAtMillis;
         boolean nudged;
 
-        Run(SimNode node) {
+        Run(SimNode node, long versionAtStart) {
+            this.versionAtStart = versionAtStart;
             this.node = node;
             Set<Member.Role> roles = Set.of(Member.Role.INGEST, Member.Role.QUERY);
             member = new Member(
@@ -60,11 +65,15 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         }
     }
 
+    /** An epoch whose start record has reached a quorum of its replicas. */
+    private record Started(int partition, int epoch) {}
+
     private final World world;
     private final Scheduler scheduler;
     private final SimulatedController controller;
     private final Map<SimNode, Run> runs = new HashMap<>();
     private final Set<SimNode> unreachable = new HashSet<>();
+    private final Set<Started> started = new HashSet<>();
     private int maxNewsMillis = 5;
     private int openWriteOffs;
 
@@ -102,7 +111,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
 
     @Override
     public void register(SimNode node) {
-        Run run = new Run(node);
+        Run run = new Run(node, controller.state().version());
         runs.put(node, run);
         keepRegistered(run);
     }
@@ -114,6 +123,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
 
     @Override
     public void activate(SimNode reporter, Map<PartitionId, Integer> epochs) {
+        epochs.forEach((partition, epoch) -> started.add(new Started(partition.partition(), epoch)));
         tell(reporter, link -> {
             link.activate(epochs);
             return !epochs.isEmpty();
@@ -169,10 +179,11 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         scheduler.after(scheduler.between(50, 1_500), () -> tell(leader, link -> link.setImpaired(false)));
     }
 
-    /** An operator drains its leader for a while. */
+    /** An operator drains one of its replicas for a while. */
     @Override
     public void moveReplica(int partition) {
-        String nodeId = world.leader(partition).id();
+        String nodeId = scheduler.oneOf(
+                state().table(TABLE).assignments().get(partition).replicas());
         request(
                 new Command.Drain(nodeId, true),
                 () -> true,
@@ -229,6 +240,9 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
                 controller.apply(sync, run.link);
                 if (run.link.isRegistered() && run.link.state().version() != run.published.version()) {
                     run.published = run.link.state().cluster();
+                    Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
+                            run.published.version() >= run.versionAtStart,
+                            () -> node.id() + " takes its fences from a state that is older than its run");
                     scheduler.trace("hear", node.id(), run.published);
                     log.onState(run.published);
                 }
@@ -238,6 +252,20 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
                 carry(node, () -> once.handle(leader -> leader.answered(member, report)));
             });
         });
+    }
+
+    /** Rows would be lost only if more faults followed at once, so the rule itself is checked. */
+    @Override
+    public void check(ControlState before, ControlState after) {
+        for (int partition = 0; before.tables().containsKey(TABLE) && partition < world.partitions; partition++) {
+            Assignment last = before.tables().get(TABLE).assignments().get(partition);
+            Assignment next = after.tables().get(TABLE).assignments().get(partition);
+            Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
+                    last.isActive()
+                            || next.activeReplicas().equals(last.activeReplicas())
+                            || started.contains(new Started(partition, last.epoch())),
+                    () -> last + " became active before its start record was on a quorum");
+        }
     }
 
     private void keepRegistered(Run run) {

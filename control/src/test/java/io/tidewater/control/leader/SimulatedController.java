@@ -31,6 +31,9 @@ public final class SimulatedController {
 
         /** It must end in {@link Controller#answered} or {@link Controller#failed} on the sender. */
         void sync(Member member, ControlProtocol.Sync sync, Leader sender);
+
+        /** Sees every change before it takes effect. */
+        default void check(ControlState before, ControlState after) {}
     }
 
     private final RandomGenerator random;
@@ -126,6 +129,7 @@ public final class SimulatedController {
                 }
                 ControlState next = decode(encoded).applyTo(state);
                 invariants.check(state, next);
+                world.check(state, next);
                 state = next;
                 changes++;
                 handle(owner, Controller::committed);

@@ -44,6 +44,8 @@ public final class Faults {
                 this::losePowerWithSyncsPending,
                 this::garbleNetwork,
                 this::delayNews,
+                this::restartTwiceUnderLateNews,
+                this::moveReplicasUnderLateNews,
                 this::loseController,
                 this::loseStore,
                 this::slowDisk,
@@ -262,6 +264,26 @@ public final class Faults {
     private void delayNews() {
         controller.setMaxNewsMillis(scheduler.between(50, 1_000));
         later(() -> controller.setMaxNewsMillis(5));
+    }
+
+    /** What the controller sends to one run reaches the next. */
+    private void restartTwiceUnderLateNews() {
+        SimNode node = anyNode();
+        Runnable restart = () -> {
+            node.kill();
+            node.start();
+        };
+        restart.run();
+        delayNews();
+        scheduler.after(scheduler.between(50, 900), restart);
+    }
+
+    /** The report that one set of replicas has started is still on its way when the next is chosen. */
+    private void moveReplicasUnderLateNews() {
+        int partition = anyPartition();
+        delayNews();
+        controller.moveReplica(partition);
+        scheduler.after(scheduler.between(1, 900), () -> controller.moveReplica(partition));
     }
 
     private void loseController() {
