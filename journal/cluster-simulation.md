@@ -38,9 +38,12 @@ The aim of 100,000 has not been met. Two processes give the same fingerprint for
 
 ## Planted bugs
 
-We planted 16 in the controller, the committer and the planner. Fourteen were caught, 13 of them within 15 seeds. Two survived 400 seeds, and are not in the script:
+We planted 16 in the controller, the committer and the planner. Fourteen were caught, 13 of them within 15 seeds. Two survived 400 seeds:
 
 - A node that acts on a state which does not show its run. The controller sends news only to a run that it knows, so this needs a late whole state for the run before.
 - A controller that activates a replica set on a report of an earlier epoch. It needs a second change of replicas, under the same leader, while that report is on its way.
 
-No fault aims at either window, so the simulation says little about those two checks.
+No fault aimed at either window, and neither bug loses a row by itself: that takes further faults within the same second. Waiting for that
+chain by chance looked hopeless, so the two rules are now invariants of their own. A node may not act on a state older than its run, and an
+active set may change only to one whose leader has reported its start record. Two faults were added, a double restart and a double move, both under
+late news, and a drain now takes any replica and not only the leader. The first bug is caught at seed 27 and the second at seed 364.
