@@ -28,6 +28,10 @@ were judged in a 512 MB heap. Since it accepts an unfinished file, a long run ca
 **A batch that is given up is never sent again.** Its sequence goes to a batch with other rows. Otherwise a late attempt that got
 past a fence would look just like the proper resend, and `not_written` could not be checked at all.
 
+**Other interfaces.** They record the same events as HTTP, so the same rules judge them. The Java client hides its resends, so one of its calls stands for many
+requests, and opening a producer again stands for a status call. An Iceberg snapshot is a read that must be a prefix of each partition, include all that was called
+durable, and survive the next loss of all disks. Retention would have made the ledger depend on wall clocks, so it has a table of its own with one row for each number.
+
 **Network cuts.** TCP proxies on loopback cannot tell which node is calling, and they acknowledge packets that a cut would lose.
 A namespace for each node needs addresses beyond loopback, and so keys and TLS. Instead the whole run moves into one namespace,
 each node gets a group ID, and nftables marks connections by it. Matching on cgroups was tried first, and failed on its path.
@@ -59,10 +63,45 @@ simulated core.
 | A node that was cut off denied a table whose `CREATE` had returned, and let `DROP TABLE IF EXISTS` succeed without effect | Fixed. It showed in the planted-bug runs, where it had nothing to do with the plant |
 | A request in the instant that a node finished starting got `NOT_FOUND`, once in a million calls | Fixed |
 | A flipped bit turned the 15 in `log/incarnation` into 35. The node then waited for an operator, which ended the hour's run at 56 minutes | Fixed: a checksum |
-| Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | **Open.** Seen once, with no thread dump; stalls now take one. 24 more restarts of all nodes did not bring it back, and sampled restarts showed no full collection |
-| With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | **Open.** The machine's load average was up to 250 on 32 cores, so starvation is not ruled out |
+| Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | A cause that fits is fixed: see below |
+| With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | Fixed: see below |
+| A refusal over PostgreSQL's protocol had no retry hint unless its cause gave one. HTTP had a default of its own | Fixed. It showed in the first run through that port |
 
-The checker was wrong three times. It waited for one node's health without noticing that another had exited. It asked three
+### The frozen node
+
+It happened once, with no thread dump, and about 80 more restarts of all nodes, most on an overloaded machine, did not bring it back. So the cause
+is inferred. All ports fell silent in the same instant and the controller's lead was lost, so platform threads had stopped too, and not just
+the virtual ones that answer HTTP. That was six seconds after the first requests, when a node loads most of its classes.
+
+| Guess | Verdict |
+|---|---|
+| A native call that holds off a safepoint | No call into DuckDB is marked critical, so none can |
+| Two classes whose initializers need each other | A search of the bytecode of all modules found one pair, which only the starting thread uses |
+| All carriers of virtual threads stuck in class loading | Reproduced outside Tidewater, with the same signs |
+
+A virtual thread that blocks while the JVM loads a class for it keeps its carrier. One that calls a class loader itself, as service loaders do, can hold
+a loader's lock and give its carrier up. Once all carriers wait for that lock, its owner never runs again, and every platform thread that needs the class
+joins them. That node had three carriers. A program with 35 virtual and 5 platform threads that loaded Lucene's classes in both ways, on three carriers and two cores,
+froze completely in 6 runs of 6. With `SpareCarriers` it finished in 6 of 6. A first try, on twelve cores and with less contention, never froze, which fits how rare the stall was.
+
+`SpareCarriers` starts a virtual thread ten times a second. If that does not run, and the carriers use next to no CPU, it doubles their number until it does. These were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Always many carriers | It makes the freeze rarer and not impossible, and under load they would take CPU from the log |
+| Load all classes at the start | It slows every start, and leaves initializers and native calls, which hold a carrier in the same way |
+| Platform threads for requests | Thousands of waiting writes would each hold one |
+
+### The small cache
+
+We had blamed the overloaded machine, wrongly. Views and indexes keep their saved pieces open for five minutes after a read, up to `view.open_bytes`, which is 3 GiB. An open piece
+is leased, and so cannot be evicted. Pieces that another node had merged away were never read again, but stayed open. In a cache below 3 GiB they took all
+the room, and each fetch then waited two seconds and failed. The emptied disk had nothing to do with it. With a 32 MiB cache the old code stalled again after five minutes.
+Idle pieces now hold at most half of the cache, and a cache that is out of room asks for them back. The same run then went its ten minutes without a stall, while sharing 8 cores with two other clusters.
+
+### The checker's own mistakes
+
+It was wrong three times. It waited for one node's health without noticing that another had exited. It asked three
 nodes for a drain, which needs four, and called the refusal a stall. When interrupted, it killed the nodes and then restarted them.
 
 ## Runs
