@@ -12,6 +12,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Doorway;
 import io.tidewater.core.wire.Network;
 import io.tidewater.server.auth.Gatekeeper;
+import io.tidewater.server.service.Refusals;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -183,10 +183,9 @@ public final class HttpRoutes {
         } else if (problem.code() == ErrorCode.UNAUTHENTICATED) {
             exchange.setHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
-        if (problem.code() == ErrorCode.OVERLOADED || problem.code() == ErrorCode.UNAVAILABLE) {
-            long millis = Objects.requireNonNullElse(
-                    problem.retryAfterMillis(), ThreadLocalRandom.current().nextLong(100, 400));
-            problem = problem.withRetryAfterMillis(millis);
+        problem = Refusals.withHint(problem);
+        Long millis = problem.retryAfterMillis();
+        if (millis != null) {
             exchange.setHeader(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(millis, 1_000)));
         }
         if (exchange.isStreaming()) {

@@ -3,6 +3,7 @@ package io.tidewater.server.postgres.wire;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
+import io.tidewater.server.service.Refusals;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -51,9 +52,8 @@ public final class Errors {
                         case WRITTEN -> "The rows are written; SHOW tidewater.token names them.";
                     });
         }
-        return problem.retryAfterMillis() == null
-                ? error
-                : error.withDetail("Retry after %d ms.".formatted(problem.retryAfterMillis()));
+        Long millis = Refusals.withHint(problem).retryAfterMillis();
+        return millis == null ? error : error.withDetail("Retry after %d ms.".formatted(millis));
     }
 
     private static SqlState stateOf(Problem problem) {
