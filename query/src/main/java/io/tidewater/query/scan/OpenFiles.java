@@ -151,6 +151,11 @@ final class OpenFiles implements AutoCloseable {
                     footer.within(files.get(index).fromByte(), files.get(index).toByte()));
         } catch (IOException | IndexOutOfBoundsException e) {
             throw unreadable(index, e);
+        } catch (TidewaterException e) {
+            // NOT_FOUND would blame the request, and end the scan before it has tried a newer version.
+            throw e.code() == ErrorCode.NOT_FOUND
+                    ? new TidewaterException(ErrorCode.UNAVAILABLE, e.problem().message(), e)
+                    : e;
         } finally {
             source.release();
         }

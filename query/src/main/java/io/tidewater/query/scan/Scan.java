@@ -174,9 +174,16 @@ final class Scan {
             result.check();
             rows.close();
             tiling = new Tiling(before);
-            if (!readWindow(version)) {
+            if (!readWindow(version) && !isReplaced(version)) {
                 throw e;
             }
+        }
+    }
+
+    /** The collector does not wait for a node that it takes for down, so such a node's pinned files can go. */
+    private boolean isReplaced(TableVersion version) {
+        try (TableVersion newest = pin(0)) {
+            return newest.version() > version.version();
         }
     }
 

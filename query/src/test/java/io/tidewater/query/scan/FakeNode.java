@@ -128,7 +128,7 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
         return CompletableFuture.completedFuture(new TableVersion() {
             @Override
             public long version() {
-                return 1;
+                return table.numberOf(version);
             }
 
             @Override

@@ -92,6 +92,10 @@ final class FakeTable {
         versions.add(new Version(ends.clone(), files, version(0).floorMicros()));
     }
 
+    synchronized long numberOf(Version version) {
+        return versions.indexOf(version) + 1L;
+    }
+
     synchronized void compact(long floorMicros) {
         List<Path> inputs = version(0).files().stream()
                 .map(file -> store.resolve(file.key()))

@@ -34,6 +34,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -87,6 +88,23 @@ class ScanRecoveryTest {
         nodes.forEach(node -> {
             node.cache.storeDown = true;
             node.windowCommits = 1;
+        });
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void aScanWhoseFilesAreCollectedGoesOnAtANewerVersion() {
+        write(10, 10);
+        table.seal("n1");
+        AtomicBoolean merged = new AtomicBoolean();
+        Set<String> collected = Set.of(table.version(0).files().getFirst().key());
+        nodes.forEach(node -> {
+            node.cache.collected = collected;
+            node.cache.beforeOpen = () -> {
+                if (!merged.getAndSet(true)) {
+                    table.compact(Cut.NO_FLOOR);
+                }
+            };
         });
         assertEveryRowOnce(scan());
     }

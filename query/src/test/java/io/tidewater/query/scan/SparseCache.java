@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,6 +24,7 @@ final class SparseCache implements FileCache {
     final AtomicInteger leases = new AtomicInteger();
     volatile long capacityBytes = Long.MAX_VALUE;
     volatile boolean storeDown;
+    volatile Set<String> collected = Set.of();
     volatile Runnable beforeOpen = () -> {};
 
     private final Path store;
@@ -42,6 +44,9 @@ final class SparseCache implements FileCache {
     @Override
     public synchronized Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
         beforeOpen.run();
+        if (collected.contains(key)) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "There is no object " + key);
+        }
         BitSet missing = new BitSet();
         pieces.forEach(piece -> missing.set((int) piece.offset(), (int) (piece.offset() + piece.length())));
         missing.andNot(present.getOrDefault(key, new BitSet()));
