@@ -109,7 +109,7 @@ final class Bucket implements Closeable {
         }
         Path path = incoming.resolve(UUID.randomUUID().toString());
         try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
-            OutputStream out = Channels.newOutputStream(file);
+            OutputStream out = new SteadyOutput(file);
             MessageDigest md5 = Digests.named("MD5");
             content.transferTo(etag == null ? new DigestOutputStream(out, md5) : out);
             ObjectFile object = new ObjectFile(

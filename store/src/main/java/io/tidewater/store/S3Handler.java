@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.tidewater.store.Faults.Fate;
 import java.io.IOException;
+import java.net.SocketException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.concurrent.Executor;
@@ -57,6 +58,9 @@ final class S3Handler implements HttpHandler {
             reply = refusal.toReply();
         } catch (Link.Dropped dropped) {
             throw dropped;
+        } catch (SocketException hungUp) {
+            // A client drops the slower of two copies of a request.
+            throw hungUp;
         } catch (IOException | RuntimeException e) {
             LOG.warn("{} {} failed: {}", exchange.getRequestMethod(), exchange.getRequestURI(), e.toString());
             reply = new S3Error(500, "InternalError", e.toString()).toReply();
