@@ -1,9 +1,8 @@
 package io.tidewater.query;
 
-import io.tidewater.query.scan.LaggingCatalog;
-
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.EnginePart;
+import io.tidewater.query.scan.LaggingCatalog;
 import io.tidewater.query.scan.RepeatedRollups;
 import io.tidewater.query.scan.ScanService;
 import io.tidewater.query.scan.Scans;
@@ -30,7 +29,8 @@ import java.util.stream.Stream;
 
 /** SQL, scans, materialized views and search on one node. */
 public final class QueryPart implements AutoCloseable {
-    public static final List<Setting<?>> SETTINGS = Stream.of(Coordinator.SETTINGS, DerivedPart.SETTINGS, List.<Setting<?>>of(LaggingCatalog.LAG))
+    public static final List<Setting<?>> SETTINGS = Stream.of(
+                    Coordinator.SETTINGS, DerivedPart.SETTINGS, List.<Setting<?>>of(LaggingCatalog.LAG))
             .flatMap(List::stream)
             .toList();
 
@@ -58,7 +58,13 @@ public final class QueryPart implements AutoCloseable {
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
         Confinement.prepare(engine);
-        ScanService scans = new ScanService(node, engine, cluster, hotTier, LaggingCatalog.of(catalog, node.settings().get(LaggingCatalog.LAG)), cache);
+        ScanService scans = new ScanService(
+                node,
+                engine,
+                cluster,
+                hotTier,
+                LaggingCatalog.of(catalog, node.settings().get(LaggingCatalog.LAG)),
+                cache);
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
         Scans remembering = new RepeatedRollups(scans, cluster, node.memoryBytes() / 512);

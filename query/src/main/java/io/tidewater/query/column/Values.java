@@ -87,6 +87,22 @@ public final class Values {
                 offsetOf(right) + lengthOf(right));
     }
 
+    /** Most values that repeat are short, and a word or two then decides. */
+    public boolean areEqual(long left, long right) {
+        int length = lengthOf(left);
+        if (length != lengthOf(right)) {
+            return false;
+        }
+        for (int done = 0; done < length; done += 8) {
+            long difference = (long) Bytes.LONG.get(heap.array, offsetOf(left) + done)
+                    ^ (long) Bytes.LONG.get(heap.array, offsetOf(right) + done);
+            if (difference << (8 * Math.max(0, 8 - (length - done))) != 0) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     public long hashOf(long span) {
         return hashOf(heap.array, offsetOf(span), lengthOf(span));
     }

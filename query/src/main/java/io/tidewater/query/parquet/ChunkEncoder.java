@@ -3,15 +3,16 @@ package io.tidewater.query.parquet;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.column.Bytes;
 import io.tidewater.query.column.Extent;
 import io.tidewater.query.column.Values;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DictionaryPageHeader;
@@ -53,16 +54,28 @@ final class ChunkEncoder implements AutoCloseable {
         }
     }
 
+    private record Rows(Column column, Values values, int[] order, int from, int to, int pageRows) {
+        boolean hasValue() {
+            return IntStream.range(from, to).anyMatch(index -> !values.nulls[order[index]]);
+        }
+    }
+
+    /** A page's place among the dictionary's values, and among the levels. */
+    private record Numbered(int first, int count, int levelsStart, int levelsEnd) {}
+
+    private record Content(int valueCount, Extent extent) {}
+
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
     private final Packing packing = new Packing();
     private final Dictionary dictionary = new Dictionary();
     private final Bytes page = new Bytes();
+    private final Bytes entries = new Bytes();
     private final Bytes compressed = new Bytes();
     private final Bytes out;
-    /** The chunk's values in order, without its nulls. */
-    private long[] present = new long[0];
-    /** A bit for each row of the chunk that has a value. */
-    private long[] defined = new long[0];
+    /** Those of all pages, while the chunk's dictionary is being built. */
+    private final Bytes levels = new Bytes();
+
+    private final PageValues gathered = new PageValues();
 
     /** By field ID. */
     private final Map<Integer, Integer> plainChunksLeft = new HashMap<>();
@@ -74,40 +87,33 @@ final class ChunkEncoder implements AutoCloseable {
         this.out = out;
     }
 
-    /**
-     * Encodes the rows {@code order[from..to)}.
-     *
-     * @param pageRows a multiple of 64
-     */
+    /** Encodes the rows {@code order[from..to)}. */
     Chunk encode(Column column, Values values, int[] order, int from, int to, int pageRows) throws IOException {
-        int rows = to - from;
-        int count = gather(values, order, from, rows);
-        if (count < rows && !column.nullable()) {
-            throw new IllegalStateException("Column %s is NOT NULL and has a null".formatted(column.name()));
-        }
-        Encoding encoding = chooseEncoding(column, values, count);
+        Rows rows = new Rows(column, values, order, from, to, pageRows);
+        List<Numbered> numbered = numberValues(rows);
+        Encoding encoding = !numbered.isEmpty()
+                ? Encoding.RLE_DICTIONARY
+                : Values.isWhole(values.type) && rows.hasValue() ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
         int start = out.at;
         savedBytes = 0;
         boolean compress = false;
         List<Page> pages = new ArrayList<>();
-        for (int row = 0, first = 0; row < rows; row += pageRows) {
-            int size = Math.min(pageRows, rows - row);
-            int end = first + (count == rows ? size : countDefined(row, size));
-            fillPage(column, values, encoding, row, size, first, end);
-            if (row == 0) {
-                compress = compressPage() < WORTH_COMPRESSING * page.at;
-                if (encoding == Encoding.RLE_DICTIONARY) {
-                    writeDictionary(values, compress);
-                    fillPage(column, values, encoding, row, size, first, end);
-                }
+        for (int row = 0; row < to - from; row += pageRows) {
+            int size = Math.min(pageRows, to - from - row);
+            page.at = 0;
+            Content content =
+                    numbered.isEmpty() ? fillPage(rows, row, encoding) : fillPage(values, numbered.get(pages.size()));
+            compress = row == 0 ? compress(page) < WORTH_COMPRESSING * page.at : compress;
+            if (row == 0 && !numbered.isEmpty()) {
+                writeDictionary(values, compress);
             }
-            pages.add(new Page(out.at - start, row, size - (end - first), Extent.of(values, present, first, end)));
+            pages.add(new Page(out.at - start, row, size - content.valueCount(), content.extent()));
             writePage(
                     new PageHeader()
                             .setType(PageType.DATA_PAGE)
                             .setData_page_header(new DataPageHeader(size, encoding, Encoding.RLE, Encoding.RLE)),
+                    page,
                     compress);
-            first = end;
         }
         CompressionCodec codec = compress ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
         return new Chunk(start, out.at - start, out.at - start + savedBytes, codec, encoding, pages);
@@ -118,116 +124,85 @@ final class ChunkEncoder implements AutoCloseable {
         zstd.close();
     }
 
-    private int gather(Values values, int[] order, int from, int rows) {
-        if (present.length < rows) {
-            present = new long[rows];
-            defined = new long[Math.ceilDiv(rows, 64)];
+    /** Builds the chunk's dictionary and returns its pages, or none if it gets no dictionary. */
+    private List<Numbered> numberValues(Rows rows) {
+        int fieldId = rows.column().fieldId();
+        ColumnType type = rows.values().type;
+        if (Values.isWhole(type)
+                || type.equals(ColumnType.BOOLEAN)
+                || plainChunksLeft.merge(fieldId, -1, Integer::sum) >= 0) {
+            return List.of();
         }
-        long[] words = values.words;
-        long[] gathered = present;
-        for (int row = 0; row < rows; row++) {
-            gathered[row] = words[order[from + row]];
-        }
-        return values.hasNulls ? dropNulls(values.nulls, order, from, rows) : rows;
-    }
-
-    private int dropNulls(boolean[] nulls, int[] order, int from, int rows) {
-        Arrays.fill(defined, -1);
-        defined[(rows - 1) >>> 6] = -1L >>> -rows;
-        long[] words = present;
-        int count = 0;
-        for (int start = 0, end = 0; start < rows; start = ++end) {
-            // A null's word is 0, which spares most rows a second random read.
-            while (end < rows && (words[end] != 0 || !nulls[order[from + end]])) {
-                end++;
-            }
-            System.arraycopy(words, start, words, count, end - start);
-            count += end - start;
-            if (end < rows) {
-                defined[end >>> 6] &= ~(1L << end);
+        List<Numbered> pages = new ArrayList<>();
+        dictionary.reset(rows.to() - rows.from());
+        levels.at = 0;
+        for (int row = 0; row < rows.to() - rows.from(); row += rows.pageRows()) {
+            int levelsStart = levels.at;
+            gather(rows, row, levels);
+            pages.add(new Numbered(dictionary.valueCount, gathered.count, levelsStart, levels.at));
+            if (!dictionary.add(rows.values(), gathered.words, gathered.count)) {
+                plainChunksLeft.put(fieldId, dictionary.size == Dictionary.MAX_ENTRIES ? CHUNKS_BETWEEN_TRIES : 0);
+                return List.of();
             }
         }
-        return count;
+        return dictionary.size > 0 && dictionary.size <= dictionary.valueCount / 4 ? pages : List.of();
     }
 
-    private int countDefined(int firstRow, int rows) {
-        int count = 0;
-        for (int row = firstRow; row < firstRow + rows; row += 64) {
-            count += Long.bitCount(defined[row >>> 6]);
-        }
-        return count;
-    }
-
-    private Encoding chooseEncoding(Column column, Values values, int count) {
-        if (Values.isWhole(values.type) && count > 0) {
-            return Encoding.DELTA_BINARY_PACKED;
-        }
-        if (Storage.physical(values.type) == Type.BOOLEAN
-                || plainChunksLeft.merge(column.fieldId(), -1, Integer::sum) >= 0) {
-            return Encoding.PLAIN;
-        }
-        if (dictionary.build(values, present, count)) {
-            return Encoding.RLE_DICTIONARY;
-        }
-        plainChunksLeft.put(column.fieldId(), dictionary.size == Dictionary.MAX_ENTRIES ? CHUNKS_BETWEEN_TRIES : 0);
-        return Encoding.PLAIN;
-    }
-
-    private void fillPage(Column column, Values values, Encoding encoding, int row, int rows, int first, int end) {
-        page.at = 0;
-        if (column.nullable()) {
-            writeLevels(row, rows, end - first == rows);
-        }
-        switch (encoding) {
-            case DELTA_BINARY_PACKED ->
-                packing.writeDeltas(present, first, end, Storage.physical(values.type) == Type.INT32, page);
-            case RLE_DICTIONARY -> {
-                int width = Math.max(1, Packing.bitsOf(dictionary.size - 1));
-                page.write(width);
-                Packing.writeRun(dictionary.numbers, first, end, width, page);
-            }
-            default -> Plain.write(values, present, first, end, page);
+    /** Gathers the page that starts at this row, and writes its definition levels if it needs any. */
+    private void gather(Rows rows, int row, Bytes levelsOut) {
+        int first = rows.from() + row;
+        gathered.gather(rows.values(), rows.order(), first, Math.min(rows.to(), first + rows.pageRows()));
+        if (rows.column().nullable()) {
+            gathered.writeLevels(levelsOut);
+        } else if (gathered.count < gathered.rows) {
+            throw new IllegalStateException("Column %s is NOT NULL and has a null"
+                    .formatted(rows.column().name()));
         }
     }
 
-    /** Definition levels are one repeated run or one bit-packed run, after their length. */
-    private void writeLevels(int firstRow, int rows, boolean allDefined) {
-        page.writeInt(0);
-        if (allDefined) {
-            page.writeVarint((long) rows << 1);
-            page.write(1);
+    private Content fillPage(Rows rows, int row, Encoding encoding) {
+        gather(rows, row, page);
+        Values values = rows.values();
+        if (encoding == Encoding.DELTA_BINARY_PACKED) {
+            packing.writeDeltas(gathered.words, 0, gathered.count, Storage.physical(values.type) == Type.INT32, page);
         } else {
-            int groups = Math.ceilDiv(rows, 8);
-            page.writeVarint(groups << 1 | 1);
-            int end = page.at + groups;
-            Packing.pack(defined, firstRow >>> 6, Math.ceilDiv(rows, 64), 0, 64, page);
-            page.at = end;
+            Plain.write(values, gathered.words, 0, gathered.count, page);
         }
-        Bytes.INT.set(page.array, 0, page.at - 4);
+        return new Content(gathered.count, Extent.of(values, gathered.words, 0, gathered.count));
+    }
+
+    private Content fillPage(Values values, Numbered numbered) {
+        page.write(levels.array, numbered.levelsStart(), numbered.levelsEnd() - numbered.levelsStart());
+        int width = Math.max(1, Packing.bitsOf(dictionary.size - 1));
+        page.write(width);
+        dictionary.numbersOf(numbered.first(), numbered.count(), gathered.words);
+        Packing.writeRun(gathered.words, 0, numbered.count(), width, page);
+        return new Content(numbered.count(), dictionary.extentOf(values, numbered.first(), numbered.count()));
     }
 
     private void writeDictionary(Values values, boolean compress) throws IOException {
-        page.at = 0;
-        Plain.write(values, dictionary.entries, 0, dictionary.size, page);
+        entries.at = 0;
+        Plain.write(values, dictionary.entries, 0, dictionary.size, entries);
         writePage(
                 new PageHeader()
                         .setType(PageType.DICTIONARY_PAGE)
                         .setDictionary_page_header(new DictionaryPageHeader(dictionary.size, Encoding.PLAIN)),
+                entries,
                 compress);
     }
 
-    private int compressPage() {
-        int bound = Math.toIntExact(Zstd.compressBound(page.at));
+    private int compress(Bytes plain) {
+        int bound = Math.toIntExact(Zstd.compressBound(plain.at));
         compressed.at = 0;
         compressed.reserve(bound);
-        compressed.at = zstd.compressByteArray(compressed.array, 0, bound, page.array, 0, page.at);
+        compressed.at = zstd.compressByteArray(compressed.array, 0, bound, plain.array, 0, plain.at);
         return compressed.at;
     }
 
-    private void writePage(PageHeader header, boolean compress) throws IOException {
-        Bytes body = compress ? compressed : page;
-        savedBytes += compress ? page.at - compressPage() : 0;
-        header.setUncompressed_page_size(page.at)
+    private void writePage(PageHeader header, Bytes plain, boolean compress) throws IOException {
+        Bytes body = compress ? compressed : plain;
+        savedBytes += compress ? plain.at - compress(plain) : 0;
+        header.setUncompressed_page_size(plain.at)
                 .setCompressed_page_size(body.at)
                 .setCrc(Bytes.checksum(body.array, 0, body.at));
         Util.writePageHeader(header, out);

@@ -114,7 +114,17 @@ final class Packing {
         int at = out.at;
         long word = 0;
         int bits = 0;
-        for (int index = from; index < from + count; index++) {
+        int index = from;
+        // Each store waits for the one before it, so narrow values go two at a time.
+        for (; 2 * width <= MAX_PACKED_BITS && index + 1 < from + count; index += 2) {
+            word |= ((values[index] - base) | ((values[index + 1] - base) << width)) << bits;
+            bits += 2 * width;
+            Bytes.LONG.set(bytes, at, word);
+            at += bits >>> 3;
+            word >>>= bits & ~7;
+            bits &= 7;
+        }
+        for (; index < from + count; index++) {
             word |= (values[index] - base) << bits;
             bits += width;
             Bytes.LONG.set(bytes, at, word);

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class SortingWriter implements AutoCloseable {
     private static final int GROUP_ROWS = 1 << 18;
     private static final long GROUP_BYTES = 32 << 20;
-    private static final int PAGE_ROWS = 1 << 12;
     private static final long PAGE_BYTES = 1 << 20;
     private static final long MICROS_PER_DAY = 86_400_000_000L;
     /** Stand-ins for a day, beyond the range of real ones. */
@@ -105,7 +104,7 @@ final class SortingWriter implements AutoCloseable {
                 groups.add(new Group(day.day(), from, Math.min(day.to(), from + groupRows), new ArrayList<>()));
             }
         }
-        int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PAGE_ROWS) & -64;
+        int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PageValues.MAX_ROWS) & -64;
         space.encoded.at = 0;
         space.staging.arrange(space.order, slice.rowCount());
         for (Column column : columns) {

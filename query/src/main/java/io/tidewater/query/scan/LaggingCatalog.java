@@ -1,23 +1,23 @@
 package io.tidewater.query.scan;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicInteger;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.spi.lake.DataFile;
-import io.tidewater.core.Deadline;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.Setting;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.node.Setting;
-import java.util.stream.Stream;
-import io.tidewater.spi.lake.TableVersion;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows scans each table as it was a while ago, so that they read the rows sealed since from the hot tier and not from files.
@@ -25,7 +25,9 @@ import java.util.concurrent.TimeUnit;
  */
 public final class LaggingCatalog implements Catalog {
     public static final Setting<Long> LAG = Setting.millis(
-            "query.hot_lag", "0s", "How long queries still read durable rows from the hot tier. Raise hot.window_bytes to match");
+            "query.hot_lag",
+            "0s",
+            "How long queries still read durable rows from the hot tier. Raise hot.window_bytes to match");
 
     private final Catalog catalog;
     private final long lagNanos;
