@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
@@ -37,7 +38,7 @@ final class Bucket implements Closeable {
         void transferTo(OutputStream out) throws IOException;
     }
 
-    /** An object's file, synced but not yet visible. Closing it removes the file unless it was published. */
+    /** An object's file that is not yet visible. Closing it removes the file unless it was published. */
     record Staged(Path path, ObjectFile object) implements Closeable {
         @Override
         public void close() throws IOException {
@@ -103,12 +104,21 @@ final class Bucket implements Closeable {
 
     /** With a null {@code etag}, the ETag is the content's MD5. */
     Staged stage(String key, @Nullable String etag, Content content) throws IOException {
+        return stage(key, etag, content, true);
+    }
+
+    /** A part is never published and does not outlive the process, so it need not reach the disk. */
+    Staged stagePart(String key, Content content) throws IOException {
+        return stage(key, null, content, false);
+    }
+
+    private Staged stage(String key, @Nullable String etag, Content content, boolean synced) throws IOException {
         if (key.getBytes(UTF_8).length > MAX_KEY_BYTES) {
             throw new S3Error(400, "KeyTooLongError", "A key has at most " + MAX_KEY_BYTES + " bytes");
         }
         Path path = incoming.resolve(UUID.randomUUID().toString());
         try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
-            OutputStream out = new SteadyOutput(file);
+            OutputStream out = synced ? new SteadyOutput(file) : Channels.newOutputStream(file);
             MessageDigest md5 = Digests.named("MD5");
             content.transferTo(etag == null ? new DigestOutputStream(out, md5) : out);
             ObjectFile object = new ObjectFile(
@@ -117,7 +127,9 @@ final class Bucket implements Closeable {
                     Instant.now().truncatedTo(ChronoUnit.MILLIS),
                     file.position());
             out.write(object.footer());
-            file.force(false);
+            if (synced) {
+                file.force(false);
+            }
             return new Staged(path, object);
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(path);

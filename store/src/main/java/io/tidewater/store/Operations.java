@@ -97,7 +97,7 @@ final class Operations {
                 () -> uploadReply("InitiateMultipartUploadResult", key, "UploadId", uploads.begin(key));
             case "PUT partNumber uploadId" -> {
                 int number = Request.number("partNumber", request.parameter("partNumber"), 1, Uploads.MAX_PARTS);
-                Staged part = bucket.stage(key, null, payload::transferTo);
+                Staged part = bucket.stagePart(key, payload::transferTo);
                 yield Action.owning(part, () -> {
                     uploads.addPart(uploadId, number, part);
                     return Reply.empty(200).with("ETag", part.object().etag());

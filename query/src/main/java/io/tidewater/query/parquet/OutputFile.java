@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -43,6 +45,12 @@ import org.jspecify.annotations.Nullable;
 final class OutputFile {
     /** Names a column that the table no longer has, before its field ID. */
     static final String DROPPED_PREFIX = "_tidewater_dropped_";
+
+    /**
+     * A larger file will stay, so it goes to the disk a row group at a time. Left to the kernel, gigabytes of such files would go
+     * at once, and the log's syncs would wait behind them. Smaller ones are mostly merged and deleted before they are written.
+     */
+    private static final long MAX_UNSYNCED_BYTES = 40 << 20;
 
     private static final int MIN_PAGE_SPANS = 4;
 
@@ -79,7 +87,8 @@ final class OutputFile {
     void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded) throws IOException {
         int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
-        try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            OutputStream out = Channels.newOutputStream(file);
             for (int index = 0; index < columns.size(); index++) {
                 Chunk chunk = chunks.get(index);
                 group.addToColumns(describe(columns.get(index), chunk, rows));
@@ -89,6 +98,9 @@ final class OutputFile {
                 checksums.writeInt(Bytes.checksum(encoded, chunk.start(), chunk.length()));
                 out.write(encoded, chunk.start(), chunk.length());
                 sizeBytes += chunk.length();
+            }
+            if (sizeBytes > MAX_UNSYNCED_BYTES) {
+                file.force(false);
             }
         }
         groups.add(group.setTotal_compressed_size(sizeBytes - group.getFile_offset()));
