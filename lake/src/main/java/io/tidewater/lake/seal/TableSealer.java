@@ -16,11 +16,13 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.Unsealed;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -123,7 +125,7 @@ public final class TableSealer implements AutoCloseable {
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
-        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take(known.root())) {
+        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take(marks(load, known.root()))) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
@@ -183,12 +185,16 @@ public final class TableSealer implements AutoCloseable {
         return new SealQueue.Load(tableBytes, nodeBytes, pressure);
     }
 
+    /** An idle table's log knows the durable ends, and is spared a mark for each partition every second. */
+    private Map<Integer, LogMark> marks(SealQueue.Load load, Root root) {
+        return load.tableBytes() == 0 && queue.isEmpty() ? Map.of() : queue.marks(root);
+    }
+
     /** Returns whether the log had anything. */
-    private boolean take(Root root) {
+    private boolean take(Map<Integer, LogMark> marks) {
         Unsealed unsealed = Deadline.afterMillis(Integer.MAX_VALUE)
                 .await(services.source()
-                        .unsealed(
-                                tableId, queue.marks(root), services.settings().sealMaxBytes()));
+                        .unsealed(tableId, marks, services.settings().sealMaxBytes()));
         // Read after the take, so that the schema is no older than any batch's.
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);
