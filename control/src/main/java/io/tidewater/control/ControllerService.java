@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import java.util.concurrent.ScheduledFuture;
 import io.tidewater.control.leader.Controller;
 import io.tidewater.control.leader.Rehearsal;
 import io.tidewater.control.leader.Timing;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A voter's service to the nodes: it runs a {@link Leadership} whenever Raft makes it leader, and else points to one. */
 final class ControllerService implements AutoCloseable {
-    /** Ratis says when this voter's role changes, but not when its log has been applied that far. */
-    private static final long FOLLOWER_TICK_MILLIS = 100;
+    /** Waking a thread is most of what an idle controller costs. */
+    private static final long QUIET_TICK_MILLIS = 100;
+
+    /** Ratis says when this voter's role changes, so a follower has little to look out for. */
+    private static final long FOLLOWER_TICK_MILLIS = 1_000;
 
     private final NodeContext context;
     private final List<String> voters;
@@ -39,6 +43,7 @@ final class ControllerService implements AutoCloseable {
     // Owned by the thread.
     private @Nullable Leadership leadership;
     private boolean rehearsed;
+    private @Nullable ScheduledFuture<?> nextTick;
 
     ControllerService(NodeContext context, List<String> voters, ObjectStore store, Supplier<DurableTables> tables) {
         this.context = context;
@@ -49,7 +54,8 @@ final class ControllerService implements AutoCloseable {
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
-        surroundings = new Leadership.Surroundings(context, voter, store, tables, thread);
+        surroundings = new Leadership.Surroundings(context, voter, store, tables, thread, () -> tickWithin(Controller.TICK_MILLIS));
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     /** See {@link Voter#start}. */
@@ -72,7 +78,7 @@ final class ControllerService implements AutoCloseable {
         });
         peers.onDisconnect(this::syncSoon);
 
-        thread.execute(this::keepTicking);
+        thread.execute(this::tick);
         return voter.start();
     }
 
@@ -88,16 +94,26 @@ final class ControllerService implements AutoCloseable {
         voter.close();
     }
 
-    private void keepTicking() {
-        try {
-            tick();
-        } finally {
-            long pauseMillis = leadership == null ? FOLLOWER_TICK_MILLIS : Controller.TICK_MILLIS;
-            thread.schedule(this::keepTicking, pauseMillis, TimeUnit.MILLISECONDS);
+    /** Makes sure of a tick within this time. */
+    private void tickWithin(long millis) {
+        if (nextTick != null && nextTick.getDelay(TimeUnit.MILLISECONDS) <= millis) {
+            return;
         }
+        if (nextTick != null) {
+            nextTick.cancel(false);
+        }
+        nextTick = thread.schedule(
+                () -> {
+                    nextTick = null;
+                    tick();
+                },
+                millis,
+                TimeUnit.MILLISECONDS);
     }
 
     private void tick() {
+        boolean elected = context.nodeId().equals(voter.leader());
+        tickWithin(leadership != null ? QUIET_TICK_MILLIS : elected ? Controller.TICK_MILLIS : FOLLOWER_TICK_MILLIS);
         Voter.Term term = voter.leadingTerm();
         if (leadership != null && !leadership.continuesIn(term)) {
             resign();

@@ -43,9 +43,9 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     private static final long STORE_RETRY_MILLIS = 250;
     private static final long FOUNDING_RETRY_MILLIS = 50;
 
-    /** What a leadership works with. {@code thread} is the one that owns the controller. */
+    /** What a leadership works with. {@code thread} is the one that owns the controller, and {@code hurry} asks it for a tick. */
     record Surroundings(
-            NodeContext context, Voter voter, ObjectStore store, Supplier<DurableTables> tables, Executor thread) {}
+            NodeContext context, Voter voter, ObjectStore store, Supplier<DurableTables> tables, Executor thread, Runnable hurry) {}
 
     private final Surroundings around;
     private final Peers peers;
@@ -109,6 +109,9 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
             controller.advanceTo(nowMillis());
             event.accept(controller);
             controller.act();
+            if (!controller.isQuiet()) {
+                around.hurry().run();
+            }
         } catch (RuntimeException e) {
             LOG.error("The controller failed, and starts over from its replicated state", e);
             end();

@@ -78,6 +78,11 @@ final class Contact {
         return referred;
     }
 
+    /** Whether a retry or a verdict may soon be due. */
+    boolean isOverdue(long nowMillis) {
+        return wanted || (!down && unansweredSinceMillis != NEVER && nowMillis > unansweredSinceMillis);
+    }
+
     boolean isInFlight() {
         return inFlight;
     }

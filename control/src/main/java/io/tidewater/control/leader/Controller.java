@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One leadership of the controller. One thread owns it, and gives it the time with {@link #advanceTo} before each event
- * and calls {@link #act} after it, and does both at least every {@link #TICK_MILLIS}.
+ * and calls {@link #act} after it, and does both at least every {@link #TICK_MILLIS} unless it {@link #isQuiet}.
  *
  * <p>It has at most one change in flight, and gathers all that happens meanwhile into the next. If a change fails to
  * commit, the whole object is thrown away: nothing in it is needed by the next leader.
@@ -213,13 +213,21 @@ public final class Controller {
             requests.release(nowMillis);
         }
         long sincePlanMillis = nowMillis - plannedAtMillis;
-        boolean unsettled = unresolved || roster.hasSuspicions() || !requests.isEmpty();
-        planWanted |= roster.takeChanged() || sincePlanMillis >= (unsettled ? RECHECK_MILLIS : BALANCE_MILLIS);
+        planWanted |= roster.takeChanged() || sincePlanMillis >= (isUnsettled() ? RECHECK_MILLIS : BALANCE_MILLIS);
         if (planWanted && inFlight == null && sincePlanMillis >= Timing.changeGapMillis(size)) {
             planWanted = false;
             plannedAtMillis = nowMillis;
             plan();
         }
+    }
+
+    /** Whether only heartbeats are due, which may wait for a few ticks. */
+    public boolean isQuiet() {
+        return !planWanted && !isUnsettled() && roster.isQuiet();
+    }
+
+    private boolean isUnsettled() {
+        return unresolved || roster.hasSuspicions() || !requests.isEmpty();
     }
 
     private void plan() {

@@ -52,6 +52,7 @@ final class Roster implements Health {
     private long caughtUpPublishedAtMillis;
     private long sharedExtraMillis;
     private boolean changed = true;
+    private boolean quiet;
 
     Roster(ControlState state, Timing timing, Controller.Effects effects, long nowMillis) {
         this.state = state;
@@ -102,6 +103,7 @@ final class Roster implements Health {
 
     void syncAll() {
         shareExtraTime();
+        quiet = true;
         contacts.forEach((nodeId, contact) -> {
             boolean wasDown = contact.isDown();
             contact.checkSilence(sharedExtraMillis, nowMillis);
@@ -150,6 +152,7 @@ final class Roster implements Health {
         if (contact != null) {
             boolean wasDown = contact.isDown();
             contact.failed(refused, nowMillis);
+            quiet = false;
             noteVerdict(nodeId, contact, wasDown);
         }
     }
@@ -163,6 +166,10 @@ final class Roster implements Health {
 
     Map<String, Load> loads() {
         return loads;
+    }
+
+    boolean isQuiet() {
+        return quiet;
     }
 
     boolean hasSuspicions() {
@@ -328,6 +335,7 @@ final class Roster implements Health {
     private void syncIfDue(String nodeId, Contact contact) {
         Report report = contact.report();
         boolean behind = report != null && report.version() < state.version() && !report.applying();
+        quiet &= !behind && !contact.isOverdue(nowMillis);
         long heartbeatMillis = Timing.heartbeatMillis(contacts.size());
         Member member = contact.isDue(behind, heartbeatMillis, nowMillis)
                 ? state.members().get(nodeId)
