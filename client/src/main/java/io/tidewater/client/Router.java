@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.TableRoute;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Knows the leaders of one table for all its producers, and asks for them once however many are in doubt. */
 final class Router {
     private static final long REFRESH_GAP_MILLIS = 40;
+    private static final Duration REFRESH_LIMIT = Duration.ofSeconds(2);
 
     /** Hears that its partition's leader has changed. It must not block. */
     interface Follower {
@@ -58,10 +60,10 @@ final class Router {
             return;
         }
         TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId(), route.version());
-        nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY)
-                .thenAccept(this::update)
-                .whenComplete(
-                        (_, _) -> nodes.loop().schedule(() -> refreshing.set(false), REFRESH_GAP_MILLIS, MILLISECONDS));
+        // The node that is asked may be the frozen one, so the next question does not wait for its answer.
+        nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY, REFRESH_LIMIT)
+                .thenAccept(answer -> update(answer.value()));
+        nodes.loop().schedule(() -> refreshing.set(false), REFRESH_GAP_MILLIS, MILLISECONDS);
     }
 
     synchronized void update(TableRoute latest) {

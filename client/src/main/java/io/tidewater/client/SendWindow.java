@@ -181,6 +181,7 @@ final class SendWindow {
     }
 
     void onLeaderChanged(long nowNanos) {
+        failures = 0;
         if (!window.isEmpty()) {
             startRound(nowNanos);
         }

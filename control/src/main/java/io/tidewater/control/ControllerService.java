@@ -1,6 +1,5 @@
 package io.tidewater.control;
 
-import java.util.concurrent.ScheduledFuture;
 import io.tidewater.control.leader.Controller;
 import io.tidewater.control.leader.Rehearsal;
 import io.tidewater.control.leader.Timing;
@@ -16,6 +15,7 @@ import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +54,8 @@ final class ControllerService implements AutoCloseable {
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
-        surroundings = new Leadership.Surroundings(context, voter, store, tables, thread, () -> tickWithin(Controller.TICK_MILLIS));
+        surroundings = new Leadership.Surroundings(
+                context, voter, store, tables, thread, () -> tickWithin(Controller.TICK_MILLIS));
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 

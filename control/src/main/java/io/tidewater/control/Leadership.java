@@ -45,7 +45,12 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
 
     /** What a leadership works with. {@code thread} is the one that owns the controller, and {@code hurry} asks it for a tick. */
     record Surroundings(
-            NodeContext context, Voter voter, ObjectStore store, Supplier<DurableTables> tables, Executor thread, Runnable hurry) {}
+            NodeContext context,
+            Voter voter,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            Executor thread,
+            Runnable hurry) {}
 
     private final Surroundings around;
     private final Peers peers;

@@ -47,6 +47,7 @@ public final class LogNode {
     private final Trimmer trimmer;
     private final Admission admission;
     private final Sequencer sequencer;
+    private final Lobby lobby;
     private final Map<String, Upstream> upstreams = new TreeMap<>();
 
     private long tickedMillis;
@@ -75,6 +76,7 @@ public final class LogNode {
         trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
         admission = new Admission(local, leaders, trimmer, metrics);
         sequencer = new Sequencer(local, admission, metrics);
+        lobby = new Lobby(local);
         tickedMillis = local.now();
         upkeepMillis = tickedMillis;
     }
@@ -142,9 +144,17 @@ public final class LogNode {
 
     /** {@code checksum} is the batch's, which the caller's thread has time to compute. */
     public void append(WriteRequest request, int checksum, Call<WriteAck> call) {
-        Leadership leadership = serving(request.tableId(), request.partition(), call, true);
-        if (leadership != null) {
-            sequencer.append(leadership, request, checksum, call);
+        Runnable write = () -> {
+            Leadership leadership = serving(request.tableId(), request.partition(), call, true);
+            if (leadership != null) {
+                sequencer.append(leadership, request, checksum, call);
+            }
+        };
+        Partition partition = partitions.find(request.tableId(), request.partition());
+        if (partition == null || draining) {
+            write.run();
+        } else {
+            lobby.enter(partition, request.batch().sizeBytes(), call, write);
         }
     }
 
@@ -213,6 +223,7 @@ public final class LogNode {
     /** Fails every request in hand. It touches no disk. */
     public void stop() {
         partitions.all().forEach(Partition::stopLeading);
+        lobby.abandon();
     }
 
     /** To be called every {@link Timing#TICK_MILLIS}. */
@@ -256,6 +267,7 @@ public final class LogNode {
             return;
         }
         recoveries.finishTurn();
+        lobby.advance();
         // The disk starts on the turn's records before they are sent, and the two then work side by side.
         if (!gathering || upstreams.values().stream().allMatch(Upstream::awaitsSync)) {
             local.wal().sync();

@@ -1,0 +1,82 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.Outcome;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Holds writes for partitions that this node is about to serve. Refused, their producers would send them again and again
+ * while the recovery needs the CPU, and would still be backing off when it ends.
+ */
+final class Lobby {
+    /** Longer than the lease that a recovery waits for. One that takes longer still is blocked, and the client is told. */
+    private static final long MAX_WAIT_MILLIS = 1_000;
+
+    private static final int WRITE_BYTES = 256;
+
+    private record Held(Runnable write, Call<?> call, long bytes, long untilMillis) {}
+
+    private final Local local;
+    private final Map<Partition, Deque<Held>> byPartition = new LinkedHashMap<>();
+    private long heldBytes;
+
+    Lobby(Local local) {
+        this.local = local;
+    }
+
+    /** Runs the write now or later, in order of arrival. It must refuse if the partition is not being served then. */
+    void enter(Partition partition, long batchBytes, Call<?> call, Runnable write) {
+        long bytes = WRITE_BYTES + batchBytes;
+        Deque<Held> line = byPartition.isEmpty() ? null : byPartition.get(partition);
+        if (isComing(partition) && heldBytes + bytes <= local.limits().unreplicatedBytes()) {
+            long untilMillis = Math.min(call.deadlineMillis() - 2 * Timing.TICK_MILLIS, local.now() + MAX_WAIT_MILLIS);
+            byPartition
+                    .computeIfAbsent(partition, _ -> new ArrayDeque<>())
+                    .add(new Held(write, call, bytes, untilMillis));
+            heldBytes += bytes;
+            return;
+        }
+        if (line != null) {
+            release(line, Long.MAX_VALUE);
+        }
+        write.run();
+    }
+
+    /** Lets go of the writes that need wait no longer, or may not. */
+    void advance() {
+        if (!byPartition.isEmpty()) {
+            long now = local.now();
+            byPartition
+                    .entrySet()
+                    .removeIf(line -> release(line.getValue(), isComing(line.getKey()) ? now : Long.MAX_VALUE));
+        }
+    }
+
+    /** The log has stopped, maybe in the middle of one of these writes. */
+    void abandon() {
+        byPartition.forEach((partition, line) -> line.forEach(held -> held.call()
+                .refuse(LogNode.notLeader(local.nodeId(), partition.id().partition())
+                        .withOutcome(Outcome.UNKNOWN))));
+        byPartition.clear();
+    }
+
+    /** Returns whether the line is empty. */
+    private boolean release(Deque<Held> line, long dueMillis) {
+        while (!line.isEmpty() && line.element().untilMillis() <= dueMillis) {
+            Held held = line.element();
+            held.write().run();
+            line.remove();
+            heldBytes -= held.bytes();
+        }
+        return line.isEmpty();
+    }
+
+    private boolean isComing(Partition partition) {
+        Leadership leadership = partition.leadership;
+        return (leadership == null || !leadership.isServing())
+                && partition.assignment().leaderRunId() == local.runId()
+                && partition.fence() <= partition.assignment().epoch();
+    }
+}
