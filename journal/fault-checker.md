@@ -65,6 +65,7 @@ simulated core.
 | A flipped bit turned the 15 in `log/incarnation` into 35. The node then waited for an operator, which ended the hour's run at 56 minutes | Fixed: a checksum |
 | Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | A cause that fits is fixed: see below |
 | With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | Fixed: see below |
+| A query that began in a store outage fell back on an older version, which nothing pins. The store came back, a file of that version was gone, and the query failed with `NOT_FOUND` | Fixed: a missing file is a passing failure, and the scan goes on at a newer version. It took a grace of 1 s to show |
 | A refusal over PostgreSQL's protocol had no retry hint unless its cause gave one. HTTP had a default of its own | Fixed. It showed in the first run through that port |
 
 ### The frozen node
@@ -98,6 +99,19 @@ We had blamed the overloaded machine, wrongly. Views and indexes keep their save
 is leased, and so cannot be evicted. Pieces that another node had merged away were never read again, but stayed open. In a cache below 3 GiB they took all
 the room, and each fetch then waited two seconds and failed. The emptied disk had nothing to do with it. With a 32 MiB cache the old code stalled again after five minutes.
 Idle pieces now hold at most half of the cache, and a cache that is out of room asks for them back. The same run then went its ten minutes without a stall, while sharing 8 cores with two other clusters.
+
+### A disk that hangs
+
+Nothing watched for an fsync that never returns. Such a leader answers pings and commits on its two followers, until its log runs out of files. It now reports itself
+impaired after three seconds. To test it, each node's folder was a file system on a loop device whose image lay on another one. Freezing the outer one hangs fsync, and freezing the inner one
+hangs writes. Each of three nodes was frozen in each way for 14 s under the checker's load.
+
+| What hangs | Its partitions had moved within | If it also led the controller |
+|---|---|---|
+| fsync | 5 s, with writes going on meanwhile | 7 s |
+| Every write | 4 s | 8 and 10 s, since the controller steps down only when a change has failed to commit |
+
+The figures come from a poll every two seconds, on a machine of 8 cores. No rule about rows was broken. The checker has no such fault, since it would need mounts.
 
 ### The checker's own mistakes
 
