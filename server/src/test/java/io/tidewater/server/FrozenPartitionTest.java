@@ -29,25 +29,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One partition of 2,000 is frozen: first only the work on its view, and then all of it. */
-class FrozenPartitionTest implements Interposer {
+class FrozenPartitionTest {
     private static final int PARTITIONS = 2_000;
     private static final String VIEW = "view:totals";
     private static final int FROZEN = PartitionId.ofProducer("stuck", PARTITIONS);
     private static final List<String> OTHERS =
             IntStream.range(0, 30).mapToObj(index -> "p" + index).toList();
 
-    /** The position at which views stop hearing of the partition, or -1. */
-    private volatile long viewsFrozenAt = -1;
-
-    private volatile boolean whollyFrozen;
-    private final List<Runnable> wakers = new CopyOnWriteArrayList<>();
+    private final Freezer freezer = new Freezer(FROZEN);
     private InProcessCluster cluster;
     private int sequence;
 
     @Test
     void theOthersGoOnAndOnlyTheLaggardIsNamed(@TempDir Path directory) throws IOException {
         assertThat(OTHERS).noneMatch(producer -> PartitionId.ofProducer(producer, PARTITIONS) == FROZEN);
-        try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), this)) {
+        try (InProcessCluster started = new InProcessCluster(directory, Map.of("seal.interval", "1h"), freezer)) {
             cluster = started;
             cluster.sql(0, "CREATE TABLE t (id BIGINT) WITH (partitions = %d)".formatted(PARTITIONS));
             cluster.sql(0, "CREATE MATERIALIZED VIEW totals AS SELECT id, count(*) AS n FROM t GROUP BY id");
@@ -55,7 +51,8 @@ class FrozenPartitionTest implements Interposer {
                     .ok();
             await(List.of(first.get("token").asText()), 60_000).ok();
 
-            viewsFrozenAt = first.get("position").asLong();
+            long viewsFrozenAt = first.get("position").asLong();
+            freezer.freezeViewsAt(viewsFrozenAt);
             String stuck = cluster.write(0, "t", "producer=stuck&sequence=1", "{\"id\":1}")
                     .ok()
                     .get("token")
@@ -73,7 +70,7 @@ class FrozenPartitionTest implements Interposer {
             assertThat(total(Map.of("after", tokens)).ok().get("rows").toString())
                     .isEqualTo("[[32]]");
 
-            whollyFrozen = true;
+            freezer.freezeWholly();
             tokens = writeToOthersAndAwaitTheView();
 
             JsonNode stale = total(Map.of("after", tokens, "stale_ok", true)).ok();
@@ -93,9 +90,7 @@ class FrozenPartitionTest implements Interposer {
             assertThat(stage(VIEW).get("token").isNull()).isTrue();
             assertThat(stage(VIEW).at("/positions/" + FROZEN).isNull()).isTrue();
 
-            whollyFrozen = false;
-            viewsFrozenAt = -1;
-            wakers.forEach(Runnable::run);
+            freezer.thaw();
             await(List.of(stuck), 60_000).ok();
             assertThat(total(Map.of()).ok().get("rows").toString()).isEqualTo("[[62]]");
             InProcessCluster.eventually(() -> laggards(VIEW).isEmpty());
@@ -141,64 +136,5 @@ class FrozenPartitionTest implements Interposer {
                 .valueStream()
                 .map(laggard -> laggard.get("partition").asInt())
                 .toList();
-    }
-
-    @Override
-    public HotTier hotTierForQueries(HotTier real) {
-        return new HotTier() {
-            private volatile long lastTableId;
-
-            @Override
-            public HotRows pin(long tableId, PositionRanges wanted) {
-                return real.pin(tableId, wanted.onlyPartitions(partition -> !whollyFrozen || partition != FROZEN));
-            }
-
-            @Override
-            public long[] ledPositions(long tableId) {
-                lastTableId = tableId;
-                long[] positions = real.ledPositions(tableId).clone();
-                long limit = viewsFrozenAt;
-                if (limit >= 0 && positions.length > 0) {
-                    positions[FROZEN] = Math.min(positions[FROZEN], limit);
-                }
-                return positions;
-            }
-
-            @Override
-            public void onProgress(LongConsumer listener) {
-                real.onProgress(listener);
-                wakers.add(() -> listener.accept(lastTableId));
-            }
-        };
-    }
-
-    @Override
-    public PartitionLogs logsForStages(PartitionLogs real) {
-        return new PartitionLogs() {
-            @Override
-            public CompletableFuture<WriteAck> append(WriteRequest request) {
-                return real.append(request);
-            }
-
-            @Override
-            public CompletableFuture<WriteStatus> status(StatusRequest request) {
-                return real.status(request);
-            }
-
-            @Override
-            public CompletableFuture<List<LedPartition>> prove(long tableId) {
-                return real.prove(tableId)
-                        .thenApply(led -> led.stream()
-                                .filter(one -> !whollyFrozen || one.partition() != FROZEN)
-                                .toList());
-            }
-
-            @Override
-            public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
-                return whollyFrozen && marks.stream().anyMatch(mark -> mark.partition() == FROZEN)
-                        ? new CompletableFuture<>()
-                        : real.await(marks, level, deadline);
-            }
-        };
     }
 }

@@ -1,0 +1,115 @@
+package io.tidewater.server;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Level;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.PartitionLogs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Freezes one partition on every node: only the work on its views, or all of it. */
+final class Freezer implements Interposer {
+    private final int frozen;
+    private final List<Runnable> wakers = new CopyOnWriteArrayList<>();
+
+    /** The position at which views stop hearing of the partition, or -1. */
+    private volatile long viewsFrozenAt = -1;
+
+    private volatile boolean whollyFrozen;
+
+    Freezer(int partition) {
+        frozen = partition;
+    }
+
+    void freezeViewsAt(long position) {
+        viewsFrozenAt = position;
+    }
+
+    void freezeWholly() {
+        whollyFrozen = true;
+    }
+
+    void thaw() {
+        whollyFrozen = false;
+        viewsFrozenAt = -1;
+        wakers.forEach(Runnable::run);
+    }
+
+    @Override
+    public HotTier hotTierForQueries(HotTier real) {
+        return new HotTier() {
+            private volatile long lastTableId;
+
+            @Override
+            public HotRows pin(long tableId, PositionRanges wanted) {
+                return real.pin(tableId, wanted.onlyPartitions(partition -> !whollyFrozen || partition != frozen));
+            }
+
+            @Override
+            public long[] ledPositions(long tableId) {
+                lastTableId = tableId;
+                long[] positions = real.ledPositions(tableId).clone();
+                long limit = viewsFrozenAt;
+                if (limit >= 0 && positions.length > 0) {
+                    positions[frozen] = Math.min(positions[frozen], limit);
+                }
+                return positions;
+            }
+
+            @Override
+            public void onProgress(LongConsumer listener) {
+                real.onProgress(listener);
+                wakers.add(() -> listener.accept(lastTableId));
+            }
+        };
+    }
+
+    @Override
+    public PartitionLogs logsForStages(PartitionLogs real) {
+        return new PartitionLogs() {
+            @Override
+            public CompletableFuture<WriteAck> append(WriteRequest request) {
+                return real.append(request);
+            }
+
+            @Override
+            public CompletableFuture<WriteStatus> status(StatusRequest request) {
+                return real.status(request);
+            }
+
+            @Override
+            public CompletableFuture<List<LedPartition>> prove(long tableId) {
+                return real.prove(tableId)
+                        .thenApply(led -> led.stream()
+                                .filter(one -> !whollyFrozen || one.partition() != frozen)
+                                .toList());
+            }
+
+            @Override
+            public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
+                return whollyFrozen && marks.stream().anyMatch(mark -> mark.partition() == frozen)
+                        ? new CompletableFuture<>()
+                        : real.await(marks, level, deadline);
+            }
+        };
+    }
+}
