@@ -100,6 +100,19 @@ public final class PositionRanges {
         return true;
     }
 
+    /** Moves positions to the ends of these ranges if each starts exactly at them. Otherwise it changes nothing and returns false. */
+    public boolean advance(long[] positions) {
+        for (int range = 0; range < size(); range++) {
+            if (positions[partition(range)] != after(range)) {
+                return false;
+            }
+        }
+        for (int range = 0; range < size(); range++) {
+            positions[partition(range)] = through(range);
+        }
+        return true;
+    }
+
     /**
      * Adds ranges that must be new.
      *

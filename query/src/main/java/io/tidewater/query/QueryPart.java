@@ -10,7 +10,7 @@ import io.tidewater.query.sql.plan.Confinement;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.run.Coordinator;
 import io.tidewater.query.sql.run.Readers;
-import io.tidewater.query.stage.Neighbours;
+import io.tidewater.query.stage.node.Neighbours;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.DuckEngine;
 import io.tidewater.query.sql.plan.ViewCompiler;
-import io.tidewater.query.stage.Neighbours;
+import io.tidewater.query.stage.node.Neighbours;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.stage.DerivedStages;

@@ -1,9 +1,7 @@
 package io.tidewater.server;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
-import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.StatusRequest;
@@ -14,17 +12,10 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.PartitionLogs;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Freezes one partition on every node: only the work on its views, or all of it. */
 final class Freezer implements Interposer {

@@ -1,37 +1,20 @@
 package io.tidewater.server;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.TreeMap;
-import java.util.SplittableRandom;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.core.Deadline;
-import io.tidewater.core.Level;
 import io.tidewater.core.PartitionId;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.Token;
-import io.tidewater.core.protocol.StatusRequest;
-import io.tidewater.core.protocol.WriteAck;
-import io.tidewater.core.protocol.WriteRequest;
-import io.tidewater.core.protocol.WriteStatus;
-import io.tidewater.spi.log.HotRows;
-import io.tidewater.spi.log.HotTier;
-import io.tidewater.spi.log.LedPartition;
-import io.tidewater.spi.log.PartitionLogs;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongConsumer;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,10 +23,9 @@ class FrozenPartitionMeasurements {
     private static final int PARTITIONS = 2_000;
     private static final int FROZEN = PartitionId.ofProducer("stuck", PARTITIONS);
     private static final int ROUNDS = 3;
-    private static final int SAMPLES = 100;
-    private static final String ROWS = IntStream.range(0, 500)
-            .mapToObj("{\"id\":%d}"::formatted)
-            .collect(Collectors.joining("\n"));
+    private static final int SAMPLES = 70;
+    private static final String ROWS =
+            IntStream.range(0, 500).mapToObj("{\"id\":%d}"::formatted).collect(Collectors.joining("\n"));
 
     private final Freezer freezer = new Freezer(FROZEN);
     private final Map<String, List<Double>> millis = new TreeMap<>();
@@ -77,35 +59,49 @@ class FrozenPartitionMeasurements {
         millis.forEach((name, times) -> {
             Collections.sort(times);
             System.out.printf(
-                    "%s: p50 %.1f ms, p99 %.1f ms%n", name, times.get(times.size() / 2), times.get(times.size() * 99 / 100));
+                    "%s: p50 %.1f ms, p99 %.1f ms%n",
+                    name, times.get(times.size() / 2), times.get(times.size() * 99 / 100));
         });
     }
 
     private void measureEachState() {
         measure("normal");
-        JsonNode last = writeToFrozen();
+        JsonNode last = writeToFrozen("replicated");
         awaitView(last.get("token").asText());
         freezer.freezeViewsAt(last.get("position").asLong());
-        String stuck = writeToFrozen().get("token").asText();
+        String stuck = writeToFrozen("replicated").get("token").asText();
         measure("view frozen");
         freezer.thaw();
         awaitView(stuck);
-        // Its last rows are in the view but not durable, so a stale read cannot use the piece that holds them.
-        awaitView(writeToFrozen().get("token").asText());
+        writeToFrozen("durable");
+        measureWhollyFrozen("wholly frozen");
+        // A stale read cannot use the piece that holds these rows.
+        awaitView(writeToFrozen("replicated").get("token").asText());
+        measureWhollyFrozen("wholly frozen, with rows that are not durable");
+    }
+
+    private void measureWhollyFrozen(String state) {
         freezer.freezeWholly();
-        measure("wholly frozen");
+        time("first read, " + state, () -> read(writeToAnother()));
+        measure(state);
         freezer.thaw();
+        read(writeToAnother());
     }
 
     private void measure(String state) {
         for (int sample = 0; sample < SAMPLES; sample++) {
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(50_000_000));
+            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(20_000_000));
             String token = writeToAnother();
             time("wait, " + state, () -> awaitView(token));
-            Map<String, Object> read = Map.of(
-                    "sql", "SELECT n FROM totals WHERE id = 7", "after", List.of(writeToAnother()), "stale_ok", true);
-            time("read, " + state, () -> cluster.post(2, "/v1/sql", read).ok());
+            String latest = writeToAnother();
+            time("read, " + state, () -> read(latest));
         }
+    }
+
+    private void read(String token) {
+        String sql = "SELECT n FROM totals WHERE id = 7";
+        cluster.post(2, "/v1/sql", Map.of("sql", sql, "after", List.of(token), "stale_ok", true))
+                .ok();
     }
 
     private void time(String name, Runnable call) {
@@ -114,13 +110,14 @@ class FrozenPartitionMeasurements {
         millis.computeIfAbsent(name, _ -> new ArrayList<>()).add((System.nanoTime() - start) / 1e6);
     }
 
-    private JsonNode writeToFrozen() {
-        return cluster.write(0, "t", "producer=stuck&sequence=" + stuckSequence++, ROWS)
+    private JsonNode writeToFrozen(String level) {
+        return cluster.write(0, "t", "producer=stuck&level=" + level + "&sequence=" + stuckSequence++, ROWS)
                 .ok();
     }
 
     private String writeToAnother() {
-        String producer = Stream.generate(() -> "p" + ThreadLocalRandom.current().nextLong())
+        String producer = Stream.generate(
+                        () -> "p" + ThreadLocalRandom.current().nextLong())
                 .filter(id -> PartitionId.ofProducer(id, PARTITIONS) != FROZEN)
                 .findFirst()
                 .orElseThrow();

@@ -1,6 +1,6 @@
 package io.tidewater.query.search;
 
-import io.tidewater.query.stage.Candidates;
+import io.tidewater.query.stage.piece.Candidates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.tidewater.query.search;
 
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.query.stage.Candidates;
-import io.tidewater.query.stage.Piece;
+import io.tidewater.query.stage.piece.Candidates;
+import io.tidewater.query.stage.piece.Piece;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.query.stage.PieceWriter;
+import io.tidewater.query.stage.piece.PieceWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;

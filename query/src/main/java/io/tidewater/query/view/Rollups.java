@@ -7,7 +7,7 @@ import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.Relation;
 import io.tidewater.query.sql.tree.Select;
-import io.tidewater.query.stage.Bounds;
+import io.tidewater.query.stage.piece.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -3,7 +3,7 @@ package io.tidewater.query.view;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.sql.plan.ViewPlan;
-import io.tidewater.query.stage.Bounds;
+import io.tidewater.query.stage.piece.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,10 +1,11 @@
 package io.tidewater.query.sql.plan;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Values;
 import io.tidewater.query.sql.plan.Conditions.Condition;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Order;
-import io.tidewater.query.stage.Bounds;
 import io.tidewater.spi.table.IndexDefinition;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ record IndexedTable(
         }
         return Optional.of(key.value())
                 .flatMap(value -> value instanceof Expr.Name name ? fields.apply(name) : Optional.empty())
-                .filter(column -> Bounds.areKeptFor(column.type()))
+                .filter(column -> Values.isWhole(column.type()) && column.type().kind() != ColumnType.Kind.DECIMAL)
                 .orElseThrow(NotPushable::new);
     }
 }

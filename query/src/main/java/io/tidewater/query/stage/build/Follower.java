@@ -1,0 +1,99 @@
+package io.tidewater.query.stage.build;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.query.engine.Input;
+import io.tidewater.query.stage.node.Duty;
+import io.tidewater.query.stage.piece.Piece;
+import io.tidewater.query.stage.piece.PieceKind;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Makes one piece for each of the {@link Marks}, from the new rows of all partitions that this node leads. It reads only the hot tier and
+ * never waits for the store: a partition that needs files, or whose rows fail, goes to the {@link CatchUp}.
+ */
+final class Follower implements Duty.Task {
+    /** What a mark still has after so many steps is a backlog, and goes with the next so as not to delay other partitions. */
+    private static final int MAX_STEPS_FOR_MARK = 4;
+
+    private final long tableId;
+    private final Marks marks;
+    private final PieceKind kind;
+    private final HotTier hotTier;
+    private final StageState state;
+    private final PieceMaker maker;
+    private final CatchUp catchUp;
+    private final Consumer<Piece> append;
+    private int stepsForMark;
+
+    Follower(
+            long tableId,
+            Marks marks,
+            PieceKind kind,
+            HotTier hotTier,
+            StageState state,
+            PieceMaker maker,
+            CatchUp catchUp,
+            Consumer<Piece> append) {
+        this.tableId = tableId;
+        this.marks = marks;
+        this.kind = kind;
+        this.hotTier = hotTier;
+        this.state = state;
+        this.maker = maker;
+        this.catchUp = catchUp;
+        this.append = append;
+    }
+
+    @Override
+    public long run() throws IOException {
+        long[] mark = marks.oldest();
+        if (mark == null) {
+            return Duty.SLEEP;
+        }
+        PositionRanges wanted = state.backlog(mark, partition -> !catchUp.has(partition));
+        boolean hasMore = !wanted.isEmpty() && step(wanted);
+        if (hasMore && (++stepsForMark < MAX_STEPS_FOR_MARK || marks.size() == 1)) {
+            marks.noteProgress();
+        } else {
+            stepsForMark = 0;
+            marks.passOldest();
+        }
+        return marks.size() > 0 ? 0 : Duty.SLEEP;
+    }
+
+    /** Returns whether hot rows were left for another step. */
+    private boolean step(PositionRanges wanted) throws IOException {
+        try (HotRows rows = hotTier.pin(tableId, wanted)) {
+            LiveStep step = LiveStep.plan(
+                    wanted, rows.covered(), rows.batches(), kind.limits().liveStepBytes());
+            catchUp.take(step.cold());
+            if (!step.ranges().isEmpty()) {
+                build(step);
+            }
+            return step.hasMore();
+        }
+    }
+
+    private void build(LiveStep step) throws IOException {
+        TableDefinition table = maker.table();
+        PieceMaker.requireKnownColumns(step.batches(), table);
+        Input rows = step.batches().isEmpty()
+                ? null
+                : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of(), null);
+        try {
+            append.accept(maker.build(rows, step.ranges(), Cut.NO_FLOOR, table));
+        } catch (TidewaterException e) {
+            if (e.code().isTransient()) {
+                throw e;
+            }
+            catchUp.take(step.ranges());
+        }
+    }
+}

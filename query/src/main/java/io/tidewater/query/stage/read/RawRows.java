@@ -1,0 +1,123 @@
+package io.tidewater.query.stage.read;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.scan.Scans;
+import io.tidewater.query.stage.node.Neighbours;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
+public final class RawRows {
+    /** The name by which a statement reads the rows. */
+    public static final String INPUT = "raw";
+
+    private static final int TURNS = 16;
+    private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+
+    private final Scans scans;
+    private final LongAdder scanCount;
+    private final List<Semaphore> turns =
+            Stream.generate(() -> new Semaphore(1, true)).limit(TURNS).toList();
+
+    public RawRows(Neighbours parts) {
+        this.scans = parts.scans();
+        this.scanCount = parts.node()
+                .metrics()
+                .counter("piece_read_scans_total", "Reads of views and search indexes that had to scan the table");
+    }
+
+    /** @param columns what the statement reads, of the rows that the filters do not rule out */
+    public record Work(Statement statement, List<Column> columns, List<ColumnFilter> filters) {}
+
+    /**
+     * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
+     */
+    public BatchStream compute(Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
+        scanCount.increment();
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement);
+        return scans.scan(new ScanRequest(cut, ranges, work.columns, work.filters, fragment), deadline);
+    }
+
+    /**
+     * The same for reads that come in numbers. While their stage is backfilling or stuck, they take turns at ranges of
+     * more than {@code maxRows}, so that it keeps the CPU that it needs to catch up.
+     */
+    public BatchStream computeInTurn(
+            long stageId, long maxRows, Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
+        if (HotTail.atMost(ranges, maxRows).size() == ranges.size()) {
+            return compute(work, cut, ranges, deadline);
+        }
+        Semaphore turn = turns.get(Math.floorMod(Long.hashCode(stageId), TURNS));
+        await(turn, deadline);
+        try {
+            return readAhead(compute(work, cut, ranges, deadline));
+        } finally {
+            turn.release();
+        }
+    }
+
+    private static void await(Semaphore turn, Deadline deadline) {
+        try {
+            if (!turn.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TidewaterException.from(e);
+        }
+    }
+
+    /** It usually reads to the end, so that a slow reader does not keep the turn. */
+    private static BatchStream readAhead(BatchStream rows) {
+        try {
+            List<ColumnBatch> first = new ArrayList<>();
+            for (long bytes = 0;
+                    bytes < MAX_READ_AHEAD_BYTES;
+                    bytes += first.getLast().sizeBytes()) {
+                ColumnBatch batch = rows.next();
+                if (batch == null) {
+                    return new ReadAhead(first.iterator(), rows, true);
+                }
+                first.add(batch);
+            }
+            return new ReadAhead(first.iterator(), rows, false);
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+    }
+
+    private record ReadAhead(Iterator<ColumnBatch> first, BatchStream rest, boolean hasEnded) implements BatchStream {
+        @Override
+        public List<ResultColumn> columns() {
+            return rest.columns();
+        }
+
+        @Override
+        public @Nullable ColumnBatch next() {
+            return first.hasNext() ? first.next() : hasEnded ? null : rest.next();
+        }
+
+        @Override
+        public void close() {
+            rest.close();
+        }
+    }
+}
