@@ -25,6 +25,7 @@ public final class CheckOptions {
             Map.entry("catalog.snapshot_retention", "10s"),
             Map.entry("view.save_interval", "1s"),
             Map.entry("view.delete_after", "2s"),
+            Map.entry("cluster.replace_after", "3s"),
             Map.entry("cluster.snapshot_every", "20"),
             Map.entry("cache.max_bytes", "128MiB"));
 
@@ -58,7 +59,7 @@ public final class CheckOptions {
     @Option(
             names = "--tight",
             description =
-                    "Small buffers and short intervals, so that sealing, compaction, collection and eviction run hard.")
+                    "Small buffers and short intervals, so that sealing, compaction, collection, eviction and the replacing of replicas run hard.")
     boolean tight;
 
     @Option(
