@@ -26,7 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A store and three whole nodes in this process, on real sockets and folders. */
+/** A store and whole nodes in this process, on real sockets and folders. The first three are the voters. */
 final class InProcessCluster implements AutoCloseable {
     static final int NODES = 3;
     private static final int PORTS_PER_NODE = 4;
@@ -57,8 +57,8 @@ final class InProcessCluster implements AutoCloseable {
     private final Map<String, String> settings;
     private final Interposer interposer;
     private final StoreServer store;
-    private final int firstPort = freePorts();
-    private final Node[] nodes = new Node[NODES];
+    private final int firstPort;
+    private final Node[] nodes;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -67,12 +67,19 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     InProcessCluster(Path directory, Map<String, String> settings, Interposer interposer) throws IOException {
+        this(directory, settings, interposer, NODES);
+    }
+
+    InProcessCluster(Path directory, Map<String, String> settings, Interposer interposer, int nodeCount)
+            throws IOException {
+        this.nodes = new Node[nodeCount];
+        this.firstPort = freePorts(nodeCount);
         this.directory = directory;
         this.settings = settings;
         this.interposer = interposer;
         store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
-        IntStream.range(0, NODES).forEach(this::start);
-        IntStream.range(0, NODES).forEach(this::awaitServing);
+        IntStream.range(0, nodeCount).forEach(this::start);
+        IntStream.range(0, nodeCount).forEach(this::awaitServing);
     }
 
     void start(int node) {
@@ -93,6 +100,9 @@ final class InProcessCluster implements AutoCloseable {
                 "store.url", store.url(),
                 "store.access_key", "access",
                 "store.secret_key", "secret"));
+        if (node >= NODES) {
+            values.put("node.roles", "ingest,query");
+        }
         values.putAll(settings);
         values.putAll(ownSettings);
         nodes[node] = Node.start(values, interposer);
@@ -160,7 +170,7 @@ final class InProcessCluster implements AutoCloseable {
 
     @Override
     public void close() {
-        IntStream.range(0, NODES)
+        IntStream.range(0, nodes.length)
                 .mapToObj(node -> CompletableFuture.runAsync(() -> stop(node), task -> new Thread(task).start()))
                 .toList()
                 .forEach(CompletableFuture::join);
@@ -173,10 +183,10 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     /** Below the ports that outgoing connections take. */
-    private static int freePorts() {
+    private static int freePorts(int nodeCount) {
         while (true) {
             int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            if (IntStream.range(first, first + NODES * PORTS_PER_NODE).allMatch(InProcessCluster::isFree)) {
+            if (IntStream.range(first, first + nodeCount * PORTS_PER_NODE).allMatch(InProcessCluster::isFree)) {
                 return first;
             }
         }

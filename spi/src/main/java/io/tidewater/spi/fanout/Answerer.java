@@ -19,10 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Takes bundles from neighbours. It answers the calls that are for this node, and relays the others. */
 final class Answerer {
     /** A child's bundle holds the calls of many queries, and a quick one should not wait for a slow one. */
-    private static final long CHILD_LINGER_MILLIS = Integer.getInteger("fanout.linger", 3);
+    private static final long CHILD_LINGER_MILLIS = Integer.getInteger("fanout.linger", 10);
 
     /** A relay's holds those of one query, which usually needs them all. */
-    private static final long RELAY_LINGER_MILLIS = 30;
+    private static final long RELAY_LINGER_MILLIS = 50;
 
     private record Route<C, P, R>(GroupMethod<C, P, R> method, Fanout.Handler<C, P, R> handler) {
         CompletableFuture<Answer> answer(Call call) {
@@ -75,6 +75,9 @@ final class Answerer {
     }
 
     private CompletableFuture<Reply> take(List<Call> calls) {
+        if (calls.isEmpty()) {
+            return CompletableFuture.completedFuture(new Reply(List.of(), FanoutProtocol.NO_MORE));
+        }
         boolean relays = false;
         int timeoutMillis = 0;
         for (Call call : calls) {

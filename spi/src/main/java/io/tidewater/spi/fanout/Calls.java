@@ -11,7 +11,4 @@ public interface Calls {
 
     /** The handler gets the request and the caller's node ID. */
     <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler);
-
-    /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
-    long silentMillis(String nodeId);
 }

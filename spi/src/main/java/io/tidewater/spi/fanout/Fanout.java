@@ -19,16 +19,16 @@ import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a question to many nodes: directly in a small cluster, and through the relays of a {@link Grid} in a large one. A
+ * Puts a question to many nodes: directly in a small cluster, and through the relays of a {@link Tree} in a large one. A
  * relay keeps no answer for later, so each is made by its node after the question was asked.
  *
  * <p>Any thread may call. Handlers and the futures' callbacks run on network threads and must not block.
  */
 public final class Fanout {
     /** The first relay is left this soon, since another is at hand. Later ones get the full time, for all may be slow. */
-    private static final long HEDGE_MILLIS = 250;
+    private static final long HEDGE_MILLIS = 400;
 
-    private static final int MAX_RELAYS_TRIED = 3;
+    private static final int MAX_ATTEMPTS = 3;
 
     /** A call whose relay fails is made again, so a handler may run more than once. Only one of its answers is given. */
     public interface Handler<C, P, R> {
@@ -44,7 +44,7 @@ public final class Fanout {
     private final Traffic traffic = new Traffic();
     private final Links links;
     private final Answerer answerer;
-    private volatile Grid grid = Grid.DIRECT;
+    private volatile Tree tree = Tree.DIRECT;
 
     public Fanout(String self, Calls peers, ScheduledExecutorService timer) {
         this.self = self;
@@ -59,17 +59,7 @@ public final class Fanout {
 
     /** Tells it the members. With more than {@code maxDirectNodes} of them, it asks through relays. */
     public void arrange(Collection<Member> members, int maxDirectNodes) {
-        List<String> all = new ArrayList<>();
-        List<String> running = new ArrayList<>();
-        for (Member member : members) {
-            if (member.state() != Member.State.GONE) {
-                all.add(member.id());
-            }
-            if (member.state() == Member.State.UP) {
-                running.add(member.id());
-            }
-        }
-        grid = all.size() <= maxDirectNodes ? Grid.DIRECT : Grid.of(self, all, running);
+        tree = tree.among(members, maxDirectNodes);
     }
 
     public void publishTo(Gauges metrics) {
@@ -138,15 +128,17 @@ public final class Fanout {
                     CompletableFuture<R> answer = new CompletableFuture<>();
                     answers.put(node, answer);
                     Link relay = relayFor(node);
-                    bundles.computeIfAbsent(
-                                    relay == null ? links.to(node, method.lane()) : relay, _ -> new ArrayList<>())
-                            .add(outgoing(call, relay == null ? MAX_RELAYS_TRIED : 1, answer));
+                    Link link = relay == null ? links.to(node, method.lane()) : relay;
+                    Link.Outgoing outgoing = outgoing(call, relay == null ? MAX_ATTEMPTS : 1, answer);
+                    // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages.
+                    if (relay != null && parts.size() == 1) {
+                        link.enqueue(outgoing);
+                    } else {
+                        bundles.computeIfAbsent(link, _ -> new ArrayList<>()).add(outgoing);
+                    }
                 }
             });
-            // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages to a relay.
-            boolean paced = parts.size() == 1
-                    && !grid.relaysFor(parts.keySet().iterator().next()).isEmpty();
-            bundles.forEach(paced ? (link, calls) -> link.enqueue(calls.getFirst()) : Link::send);
+            bundles.forEach(Link::send);
             links.watch();
         }
 
@@ -156,7 +148,7 @@ public final class Fanout {
                 try {
                     if (failure == null) {
                         answer.complete(Payloads.open(method.answer(), bytes));
-                    } else if (attempt < MAX_RELAYS_TRIED && !deadline.hasPassed()) {
+                    } else if (attempt < MAX_ATTEMPTS && !deadline.hasPassed()) {
                         reroute(call, attempt + 1, answer);
                     } else {
                         answer.completeExceptionally(failure);
@@ -172,15 +164,15 @@ public final class Fanout {
         /** The last attempt is direct, so that no number of failed relays can hide a healthy node. */
         private void reroute(Call call, int attempt, CompletableFuture<R> answer) {
             traffic.reroutes.increment();
-            Link relay = attempt == MAX_RELAYS_TRIED ? null : relayFor(call.target());
+            Link relay = attempt == MAX_ATTEMPTS ? null : relayFor(call.target());
             (relay == null ? links.inTree(call.target()) : relay)
-                    .enqueue(outgoing(call, relay == null ? MAX_RELAYS_TRIED : attempt, answer));
+                    .enqueue(outgoing(call, relay == null ? MAX_ATTEMPTS : attempt, answer));
             links.watch();
         }
 
         /** Null if the node is to be called directly. */
         private @Nullable Link relayFor(String node) {
-            for (String relay : grid.relaysFor(node)) {
+            for (String relay : tree.relaysFor(node)) {
                 if (relay.equals(self)) {
                     return null;
                 }

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * What neighbours say to each other, at either level of the tree. One sends a bundle of calls. The other replies with the
- * answers that are ready and, if some are not, a ticket with which to fetch more.
+ * answers that are ready and, if some are not, a ticket with which to fetch more. An empty bundle is a probe.
  */
 final class FanoutProtocol {
     /** A message takes no further call or answer once it has this many bytes. */

@@ -1,5 +1,6 @@
 package io.tidewater.spi.fanout;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -25,16 +26,16 @@ import java.util.concurrent.TimeUnit;
  * neighbour does: any other failure is an {@link Answer}. Any thread may call.
  */
 final class Link {
-    /** A neighbour that has been quiet for this long while it owes answers is probed. */
-    static final long QUIET_MILLIS = 50;
-
     /** A relay sends each child at most one bundle in this time. After a pause, the first call does not wait. */
-    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("fanout.pace", 5));
+    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("fanout.pace", 10));
 
     private static final long SUSPECT_MILLIS = 2_000;
+    private static final long PROBE_MILLIS = 10_000;
 
-    /** @param silenceMillis for how long the neighbour may leave a probe unanswered */
+    /** @param silenceMillis for how long the neighbour may say nothing, not even in answer to a probe */
     record Outgoing(Call call, long silenceMillis, CompletableFuture<Answer> answer) {}
+
+    private record Probe(CompletableFuture<Reply> reply, long sentNanos) {}
 
     private record Sameness(int methodId, String target, ByteBuffer common, ByteBuffer part) {}
 
@@ -46,6 +47,7 @@ final class Link {
     private final Traffic traffic;
     private final Set<Bundle> open = ConcurrentHashMap.newKeySet();
     private volatile long quietSinceNanos;
+    private volatile @Nullable Probe probe;
     private volatile Deadline suspectUntil = Deadline.afterMillis(0);
 
     // Guarded by this.
@@ -102,11 +104,17 @@ final class Link {
      * @return whether it still owes any answer
      */
     boolean checkSilence() {
-        if (!open.isEmpty() && System.nanoTime() - quietSinceNanos >= TimeUnit.MILLISECONDS.toNanos(QUIET_MILLIS)) {
-            long silentMillis = peers.silentMillis(neighbour);
-            if (silentMillis > 0) {
-                open.forEach(bundle -> bundle.giveUp(silentMillis));
-            }
+        long now = System.nanoTime();
+        long quietMillis = TimeUnit.NANOSECONDS.toMillis(now - quietSinceNanos);
+        Probe last = probe;
+        if (last != null && !last.reply().isDone()) {
+            long unansweredMillis = Math.min(quietMillis, TimeUnit.NANOSECONDS.toMillis(now - last.sentNanos()));
+            open.forEach(bundle -> bundle.giveUp(2 * unansweredMillis));
+        } else if (open.stream().anyMatch(bundle -> 2 * quietMillis >= bundle.leastSilenceMillis)) {
+            // The first half of a call's patience passes without a probe, so that a slow cluster is not flooded with them.
+            CompletableFuture<Reply> reply = peers.call(neighbour, bundleMethod, List.of(), PROBE_MILLIS);
+            probe = new Probe(reply, now);
+            reply.thenRun(() -> quietSinceNanos = System.nanoTime());
         }
         synchronized (this) {
             return !open.isEmpty() || !waiting.isEmpty();
@@ -158,16 +166,20 @@ final class Link {
         private final List<Outgoing> calls;
         private final List<Call> message;
         private final Deadline deadline;
+        private final long leastSilenceMillis;
 
         Bundle(List<Outgoing> calls) {
             this.calls = calls;
             this.message = new ArrayList<>(calls.size());
             int timeoutMillis = 1;
+            long least = Long.MAX_VALUE;
             for (Outgoing outgoing : calls) {
                 message.add(outgoing.call());
+                least = Math.min(least, outgoing.silenceMillis());
                 timeoutMillis =
                         Math.max(timeoutMillis, outgoing.call().question().timeoutMillis());
             }
+            this.leastSilenceMillis = least;
             this.deadline = Deadline.afterMillis(timeoutMillis);
         }
 

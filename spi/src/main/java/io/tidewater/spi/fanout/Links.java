@@ -12,6 +12,8 @@ final class Links {
     /** As long as the log's replicas wait for each other. */
     private static final long MAX_SILENCE_MILLIS = 1_000;
 
+    private static final long CHECK_MILLIS = 50;
+
     private record Line(String neighbour, Method.Lane lane) {}
 
     private final Calls peers;
@@ -43,7 +45,7 @@ final class Links {
     /** Call it after giving calls to a link. */
     void watch() {
         if (!watching.get() && !watching.getAndSet(true)) {
-            timer.schedule(this::check, Link.QUIET_MILLIS, TimeUnit.MILLISECONDS);
+            timer.schedule(this::check, CHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 

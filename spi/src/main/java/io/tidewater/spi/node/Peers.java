@@ -26,6 +26,9 @@ public interface Peers extends Calls {
     /** Hears a node's ID when a connection to it breaks or is refused: the first sign of {@code kill -9}. */
     void onDisconnect(Consumer<String> listener);
 
+    /** How long the node has left a probe unanswered. Asking sends one, so ask again and again while waiting for the node. */
+    long silentMillis(String nodeId);
+
     /** Drops the connections to a node that has gone silent, so that the next message opens a fresh one. */
     void reconnect(String nodeId);
 }

@@ -1,5 +1,6 @@
 package io.tidewater.spi.fanout;
 
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Forty nodes on real sockets, in eight groups. */
+/** Forty nodes on real sockets, nine of which relay. */
 class FanoutTest {
     private static final Codec<String> TEXT = Codec.of(String.class);
     private static final GroupMethod<String, String, String> ECHO = new GroupMethod<>(900, "echo", TEXT, TEXT, TEXT);
@@ -48,9 +49,7 @@ class FanoutTest {
 
     @BeforeEach
     void start() {
-        List<Member> members = IDS.stream()
-                .map(id -> new Member(id, 1, "", "", "", Set.of(), Member.State.UP, true))
-                .toList();
+        List<Member> members = membersOf(IDS, _ -> Member.State.UP);
         for (String id : IDS) {
             nodes.put(id, new LoopbackNode(id, Path.of(id), Map.of()));
             fanoutOf(id).arrange(members, 8);
@@ -135,24 +134,31 @@ class FanoutTest {
     }
 
     @Test
-    void aNodeHasFewRelaysAndKeepsThemWhenAZoneIsLost() {
-        List<String> members = idsOf(1_000);
-        List<String> survivors = IntStream.range(0, 1_000)
-                .filter(index -> index % 3 != 1)
-                .mapToObj(members::get)
-                .toList();
-        Grid before = Grid.of(ASKER, members, members);
-        Grid after = Grid.of(ASKER, members, survivors);
-        assertThat(members.stream().map(id -> before.relaysFor(id).getFirst()).distinct())
-                .hasSize(32);
-        for (String id : members) {
-            assertThat(survivors).containsAll(after.relaysFor(id));
-            assertThat(before.relaysFor(id)).containsAll(after.relaysFor(id));
-            if (survivors.contains(before.relaysFor(id).getFirst())) {
-                assertThat(after.relaysFor(id).getFirst())
-                        .isEqualTo(before.relaysFor(id).getFirst());
-            }
-        }
+    void fewNodesRelayAndTheLossOfAZoneLeavesMostOtherRoutes() {
+        List<String> ids = idsOf(1_000);
+        Predicate<String> survives = id -> Integer.parseInt(id.substring(1)) % 3 != 1;
+        Tree before = Tree.DIRECT.among(membersOf(ids, _ -> Member.State.UP), 24);
+        Tree after = before.among(membersOf(ids, id -> survives.test(id) ? Member.State.UP : Member.State.DOWN), 24);
+        Map<String, Long> children = ids.stream()
+                .collect(Collectors.groupingBy(id -> before.relaysFor(id).getFirst(), Collectors.counting()));
+        assertThat(children).hasSize(47);
+        assertThat(children.values()).allMatch(count -> count < 40);
+        assertThat(ids).allMatch(id -> after.relaysFor(id).stream().allMatch(survives));
+        assertThat(ids)
+                .filteredOn(id ->
+                        after.relaysFor(id).getFirst().equals(before.relaysFor(id).getFirst()))
+                .hasSizeGreaterThan(400);
+    }
+
+    @Test
+    void nodesWithoutALogRelayIfThereAreEnough() {
+        List<Member> members = new ArrayList<>(membersOf(IDS, _ -> Member.State.UP));
+        List<String> spare = List.of("q1", "q2", "q3", "q4");
+        spare.forEach(
+                id -> members.add(new Member(id, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true)));
+        Tree tree = Tree.DIRECT.among(members, 24);
+        assertThat(IDS.stream().map(id -> tree.relaysFor(id).getFirst())).hasSameElementsAs(spare);
+        assertThat(tree.among(members, 44).relaysFor(ASKER)).isEmpty();
     }
 
     private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
@@ -175,15 +181,21 @@ class FanoutTest {
                 Objects.requireNonNull(answers.get(id)).handle((_, e) -> e).join());
     }
 
-    /** The asker's first choice for a group of several other nodes. */
+    /** The first choice for a node that is no relay itself. */
     private static String someRelay() {
-        Grid grid = Grid.of(ASKER, IDS, IDS);
+        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), 8);
         return IDS.stream()
-                .map(grid::relaysFor)
-                .filter(group -> group.size() > 3 && !group.contains(ASKER))
+                .filter(id -> !id.equals(ASKER) && !tree.relaysFor(id).contains(id))
+                .map(id -> tree.relaysFor(id).getFirst())
+                .filter(relay -> !relay.equals(ASKER))
                 .findFirst()
-                .orElseThrow()
-                .getFirst();
+                .orElseThrow();
+    }
+
+    private static List<Member> membersOf(List<String> ids, Function<String, Member.State> stateOf) {
+        return ids.stream()
+                .map(id -> new Member(id, 1, "", "", "", Set.of(Member.Role.INGEST), stateOf.apply(id), true))
+                .toList();
     }
 
     private static List<String> idsOf(int count) {

@@ -1,0 +1,68 @@
+package io.tidewater.spi.fanout;
+
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Which relay reaches which node. All nodes choose alike, so all calls for one node meet at one relay and share messages. The
+ * choice is by rendezvous hashing: a node's coming or going changes few routes, and nodes that disagree only batch less.
+ */
+final class Tree {
+    static final Tree DIRECT = new Tree(List.of());
+
+    private final List<String> relays;
+    private final Map<String, List<String>> relaysByTarget = new ConcurrentHashMap<>();
+
+    private Tree(List<String> relays) {
+        this.relays = relays;
+    }
+
+    /**
+     * This tree if its relays are still the right ones. Query nodes without a log relay if there are enough of them, since
+     * relaying takes much of a small node. A voter never does.
+     */
+    Tree among(Collection<Member> members, int maxDirectNodes) {
+        long size = members.stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .count();
+        if (size <= maxDirectNodes) {
+            return DIRECT;
+        }
+        List<Member> able = members.stream()
+                .filter(member ->
+                        member.state() == Member.State.UP && !member.roles().contains(Member.Role.CONTROLLER))
+                .toList();
+        List<Member> spare = able.stream()
+                .filter(member -> !member.roles().contains(Member.Role.INGEST))
+                .toList();
+        List<String> chosen = (spare.size() >= Math.sqrt(size) / 2 ? spare : able)
+                .stream()
+                        .map(Member::id)
+                        .sorted(byWeightFor(""))
+                        .limit(Math.round(1.5 * Math.sqrt(size)))
+                        .toList();
+        return chosen.equals(relays) ? this : new Tree(chosen);
+    }
+
+    /** The first choice first, which for a relay is itself. It is empty if the node is to be called directly. */
+    List<String> relaysFor(String target) {
+        return relaysByTarget.computeIfAbsent(
+                target,
+                _ -> relays.stream()
+                        .sorted(Comparator.comparing((String relay) -> !relay.equals(target))
+                                .thenComparing(byWeightFor(target)))
+                        .limit(3)
+                        .toList());
+    }
+
+    private static Comparator<String> byWeightFor(String target) {
+        return Comparator.comparingLong((String relay) ->
+                        new SplittableRandom((long) relay.hashCode() << 32 ^ target.hashCode()).nextLong())
+                .thenComparing(Comparator.naturalOrder());
+    }
+}
