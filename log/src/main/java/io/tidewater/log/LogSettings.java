@@ -32,9 +32,13 @@ final class LogSettings {
             4_000,
             "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
                     + "sends, which saves CPU. 0 turns that off.");
+    static final Setting<Integer> MIN_LINGER_MICROS = Setting.count(
+            "log.min_linger_micros",
+            0,
+            "The log gathers writes for at least this long, up to 20 ms, however few arrive. It is for small machines on which a packet costs more than a write");
 
     static final List<Setting<?>> ALL =
-            List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, UNMERGED_FILES, LINGER_MICROS);
+            List.of(MAX_BYTES, WINDOW_BYTES, UNREPLICATED_BYTES, UNMERGED_FILES, LINGER_MICROS, MIN_LINGER_MICROS);
 
     private static final long MIN_BUDGET_BYTES = 1 << 20;
 

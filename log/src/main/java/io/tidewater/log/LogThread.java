@@ -49,6 +49,7 @@ final class LogThread implements Executor {
     private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
 
     private final EventExecutor loop;
+    private final long minLingerNanos;
     private final long maxLingerNanos;
     private final Queue<Task> events = new ConcurrentLinkedQueue<>();
     private final Queue<Task> writes = new ConcurrentLinkedQueue<>();
@@ -76,8 +77,9 @@ final class LogThread implements Executor {
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
-    LogThread(EventExecutor loop, long maxLingerMicros) {
+    LogThread(EventExecutor loop, long minLingerMicros, long maxLingerMicros) {
         this.loop = loop;
+        this.minLingerNanos = Math.min(TICK_NANOS, TimeUnit.MICROSECONDS.toNanos(minLingerMicros));
         this.maxLingerNanos = TimeUnit.MICROSECONDS.toNanos(maxLingerMicros);
     }
 
@@ -241,7 +243,7 @@ final class LogThread implements Executor {
 
     private long lingerNanos(int writesPerTick) {
         int above = Math.clamp(writesPerTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
-        return Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+        return Math.max(minLingerNanos, Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
     }
 
     private void runSome(Queue<Task> queue) {

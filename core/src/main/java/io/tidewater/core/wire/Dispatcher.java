@@ -179,6 +179,7 @@ public final class Dispatcher<C> {
             Method<Q, R> method = route.method();
             CompletableFuture<R> answer = route.handler().handle(decode(method, payload), from);
             if (!wantsAnswer) {
+                Network.delayAcknowledgments(context.channel());
                 return;
             }
             openRequests++;

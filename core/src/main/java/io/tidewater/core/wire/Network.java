@@ -89,6 +89,16 @@ public final class Network implements AutoCloseable {
         return new InetSocketAddress(uri.getHost(), uri.getPort());
     }
 
+    /**
+     * Linux acknowledges each message at once, in a packet of its own, if no answer follows on the same connection. This asks it
+     * to take several at a time. It forgets that after a pause.
+     */
+    static void delayAcknowledgments(Channel channel) {
+        if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            socket.config().setTcpQuickAck(false);
+        }
+    }
+
     public EventLoopGroup loops() {
         return loops;
     }
