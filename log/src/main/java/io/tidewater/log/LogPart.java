@@ -62,8 +62,10 @@ public final class LogPart implements AutoCloseable {
             Supplier<DurableTables> durableTables,
             BooleanSupplier storeKnownDown) {
         Path folder = context.directory().resolve("log");
-        LogThread thread =
-                new LogThread(context.peers().logLoop(), context.settings().get(LogSettings.MIN_LINGER_MICROS), context.settings().get(LogSettings.LINGER_MICROS));
+        LogThread thread = new LogThread(
+                context.peers().logLoop(),
+                context.settings().get(LogSettings.MIN_LINGER_MICROS),
+                context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);
         Limits limits = LogSettings.limits(context, disk.availableBytes());
         NodeSurroundings world = new NodeSurroundings(context.peers(), cluster, durableTables, storeKnownDown, thread);

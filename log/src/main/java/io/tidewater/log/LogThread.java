@@ -243,7 +243,9 @@ final class LogThread implements Executor {
 
     private long lingerNanos(int writesPerTick) {
         int above = Math.clamp(writesPerTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
-        return Math.max(minLingerNanos, Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
+        return Math.max(
+                minLingerNanos,
+                Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
     }
 
     private void runSome(Queue<Task> queue) {

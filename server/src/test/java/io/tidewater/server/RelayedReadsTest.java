@@ -1,9 +1,9 @@
 package io.tidewater.server;
 
-import io.tidewater.core.Deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

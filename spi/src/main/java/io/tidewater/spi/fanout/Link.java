@@ -1,6 +1,5 @@
 package io.tidewater.spi.fanout;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that this node sends to one neighbour, for itself or for the nodes behind it. A call's future fails only if the
@@ -111,7 +111,8 @@ final class Link {
             long unansweredMillis = Math.min(quietMillis, TimeUnit.NANOSECONDS.toMillis(now - last.sentNanos()));
             open.forEach(bundle -> bundle.giveUp(2 * unansweredMillis));
         } else if (open.stream().anyMatch(bundle -> 2 * quietMillis >= bundle.leastSilenceMillis)) {
-            // The first half of a call's patience passes without a probe, so that a slow cluster is not flooded with them.
+            // The first half of a call's patience passes without a probe, so that a slow cluster is not flooded with
+            // them.
             CompletableFuture<Reply> reply = peers.call(neighbour, bundleMethod, List.of(), PROBE_MILLIS);
             probe = new Probe(reply, now);
             reply.thenRun(() -> quietSinceNanos = System.nanoTime());

@@ -27,7 +27,7 @@ final class Tree {
      * relaying takes much of a small node. A voter never does.
      */
     Tree among(Collection<Member> members, int maxDirectNodes) {
-        long size = members.stream()
+        int size = (int) members.stream()
                 .filter(member -> member.state() != Member.State.GONE)
                 .count();
         if (size <= maxDirectNodes) {

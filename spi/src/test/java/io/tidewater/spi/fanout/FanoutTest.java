@@ -1,6 +1,5 @@
 package io.tidewater.spi.fanout;
 
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -145,8 +145,9 @@ class FanoutTest {
         assertThat(children.values()).allMatch(count -> count < 40);
         assertThat(ids).allMatch(id -> after.relaysFor(id).stream().allMatch(survives));
         assertThat(ids)
-                .filteredOn(id ->
-                        after.relaysFor(id).getFirst().equals(before.relaysFor(id).getFirst()))
+                .filteredOn(id -> after.relaysFor(id)
+                        .getFirst()
+                        .equals(before.relaysFor(id).getFirst()))
                 .hasSizeGreaterThan(400);
     }
 
