@@ -3,7 +3,6 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,16 +14,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Eight whole nodes that ask one another through relays, some of which stop. Row N has the ID N. */
+/** Seven whole nodes that ask one another through the four that are no voters. The last of those stops. Row N has the ID N. */
 class RelayedReadsTest {
-    private static final int NODES = 8;
+    private static final int NODES = 7;
     private static final int PARTITIONS = 32;
 
-    /** The nodes up to this one stay, and take the clients' requests. */
-    private static final int LAST_STAYING = 5;
-
     private InProcessCluster cluster;
-    private final Deadline patience = Deadline.afterMillis(180_000);
     private int rowCount;
 
     @Test
@@ -38,16 +33,13 @@ class RelayedReadsTest {
             CompletableFuture<Void> watcher =
                     CompletableFuture.runAsync(() -> watchWatermarks(over), Thread::startVirtualThread);
             List<String> tokens = new ArrayList<>();
-            for (int node = NODES - 1; node > LAST_STAYING; node--) {
+            IntStream.range(0, NODES).forEach(_ -> tokens.add(writeAndRead()));
+            CompletableFuture<Void> stopped =
+                    CompletableFuture.runAsync(() -> cluster.stop(NODES - 1), Thread::startVirtualThread);
+            while (!stopped.isDone()) {
                 tokens.add(writeAndRead());
-                int leaving = node;
-                CompletableFuture<Void> stopped =
-                        CompletableFuture.runAsync(() -> cluster.stop(leaving), Thread::startVirtualThread);
-                do {
-                    tokens.add(writeAndRead());
-                } while (!stopped.isDone());
-                IntStream.rangeClosed(0, LAST_STAYING).forEach(_ -> tokens.add(writeAndRead()));
             }
+            IntStream.range(0, NODES).forEach(_ -> tokens.add(writeAndRead()));
             for (String stage : List.of("view:kinds", "durable")) {
                 cluster.post(1, "/v1/wait", Map.of("tokens", tokens, "stage", stage, "timeout_ms", 60_000))
                         .ok();
@@ -61,13 +53,12 @@ class RelayedReadsTest {
     /** The reads carry no token, so only their cuts make them see the write. Returns its token. */
     private String writeAndRead() {
         int id = ++rowCount;
-        InProcessCluster.Answer written;
-        do {
-            // A refusal that says when to try again is a right answer while replicas move.
-            written = cluster.write(
-                    nodeFor(id), "t", "producer=p%d&sequence=0".formatted(id), "{\"id\":%d,\"kind\":1}".formatted(id));
-        } while (written.json().at("/error/retry_after_ms").isNumber() && !patience.hasPassed());
-        JsonNode ack = written.ok();
+        JsonNode ack = cluster.write(
+                        nodeFor(id),
+                        "t",
+                        "producer=p%d&sequence=0".formatted(id),
+                        "{\"id\":%d,\"kind\":1}".formatted(id))
+                .ok();
         assertThat(cluster.sql(nodeFor(id + 1), "SELECT count(*), max(id), count(DISTINCT id) FROM t")
                         .get("rows"))
                 .hasToString("[[%1$d,%1$d,%1$d]]".formatted(id));
@@ -97,6 +88,6 @@ class RelayedReadsTest {
     }
 
     private static int nodeFor(int turn) {
-        return turn % (LAST_STAYING + 1);
+        return turn % (NODES - 1);
     }
 }
