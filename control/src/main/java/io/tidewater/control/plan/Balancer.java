@@ -19,17 +19,22 @@ final class Balancer {
     /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
     static final int MAX_MOVES_PER_NODE = 128;
 
+    private static final int FIRST_LEADERSHIPS = 2;
+
     private record Swap(String outgoing, String incoming, List<String> replicas) {}
 
     private final Draft draft;
     private final Nodes nodes;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
+    private final Map<String, Integer> led;
+    private final Map<String, Integer> gained = new HashMap<>();
 
     Balancer(Draft draft, Nodes nodes) {
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
+        this.led = Failover.countLeaderships(draft);
     }
 
     /** Returns whether any partition was away from its home. */
@@ -77,10 +82,11 @@ final class Balancer {
     private void moveLeader(Draft.Table table, int partition, String head) {
         Assignment assignment = table.get(partition);
         if (assignment.isActive()
-                && isFitToLead(head)
+                && mayGainLeadership(head)
                 && assignment.replicas().stream()
                         .allMatch(id -> nodes.isCaughtUp(id) && !nodes.health().areCut(head, id))
                 && reserve(head, assignment.leader())) {
+            gained.merge(head, 1, Integer::sum);
             table.issueEpoch(partition, head, assignment.replicas());
         }
     }
@@ -111,6 +117,7 @@ final class Balancer {
                 .ifPresent(swap -> {
                     String leader = leaderAfter(swap, assignment, home.getFirst());
                     if (reserve(swap.incoming(), leader)) {
+                        gained.merge(leader, leader.equals(assignment.leader()) ? 0 : 1, Integer::sum);
                         table.issueEpoch(partition, leader, swap.replicas());
                     }
                 });
@@ -143,13 +150,19 @@ final class Balancer {
         List<String> holders = swap.replicas().stream()
                 .filter(id -> !id.equals(swap.incoming()) && nodes.isLive(id))
                 .toList();
-        if (holders.contains(head) && isFitToLead(head)) {
+        if (holders.contains(head) && mayGainLeadership(head)) {
             return head;
         }
         if (holders.contains(assignment.leader())) {
             return assignment.leader();
         }
         return holders.stream().max(Comparator.comparing(nodes::isStaying)).orElse(swap.incoming());
+    }
+
+    /** A node that leads little has just come, and its code is not compiled yet. So its work grows by half in a round. */
+    private boolean mayGainLeadership(String nodeId) {
+        return isFitToLead(nodeId)
+                && gained.getOrDefault(nodeId, 0) < Math.max(FIRST_LEADERSHIPS, led.getOrDefault(nodeId, 0) / 2);
     }
 
     private boolean isFitToLead(String nodeId) {

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /** The threads that run sockets: on epoll where there is one, and on Java's selectors elsewhere. */
 public final class Network implements AutoCloseable {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    /** A busy loop comes round to its port seldom, and after a failover thousands of producers are waiting there. */
+    private static final int ACCEPTS_AT_ONCE = 1_024;
 
     /** Netty's default allocator frees and maps memory again for buffers of some hundred KB, and each new page faults. */
     private static final ByteBufAllocator BUFFERS = new PooledByteBufAllocator(
@@ -117,6 +121,9 @@ public final class Network implements AutoCloseable {
                 .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.SO_BACKLOG, 16_384)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer(setUp))
                 .bind(address)

@@ -113,10 +113,11 @@ final class Link {
     }
 
     void tick(long nowMillis) {
-        if (!inUse || nowMillis - pingedMillis < Timing.PING_MILLIS) {
+        boolean waiting = sent > acknowledged;
+        boolean idle = !waiting && answeredPingMillis == pingedMillis && nowMillis - progressMillis > Timing.SILENCE_MILLIS;
+        if (!inUse || nowMillis - pingedMillis < (idle ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
             return;
         }
-        boolean waiting = sent > acknowledged;
         boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;
         boolean stuck = silent || (waiting && nowMillis - progressMillis > RECONNECT_MILLIS);
         if ((silent && reconnectedMillis <= heardMillis)

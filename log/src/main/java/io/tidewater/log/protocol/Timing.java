@@ -7,6 +7,9 @@ public final class Timing {
 
     static final long PING_MILLIS = 100;
 
+    /** For a peer that answers and has been sent no records lately. Pings are most of what an idle log costs. */
+    static final long IDLE_PING_MILLIS = 240;
+
     /** How long a follower stands by a lease. After {@code kill -9}, writes stall about this long. */
     static final long LEASE_GRANTED_MILLIS = 600;
 
