@@ -114,7 +114,8 @@ final class Link {
 
     void tick(long nowMillis) {
         boolean waiting = sent > acknowledged;
-        boolean idle = !waiting && answeredPingMillis == pingedMillis && nowMillis - progressMillis > Timing.SILENCE_MILLIS;
+        boolean idle =
+                !waiting && answeredPingMillis == pingedMillis && nowMillis - progressMillis > Timing.SILENCE_MILLIS;
         if (!inUse || nowMillis - pingedMillis < (idle ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
             return;
         }
