@@ -43,6 +43,7 @@ public final class SimulatedController {
     private final Invariants invariants = new Invariants();
     private ControlState state = ControlState.EMPTY;
     private long changes;
+    private long busyNanos;
     private Controller controller;
 
     public SimulatedController(RandomGenerator random, Timing timing, Surroundings world) {
@@ -58,6 +59,11 @@ public final class SimulatedController {
 
     public long changes() {
         return changes;
+    }
+
+    /** Real time spent in the controller's logic. It is only reported, and decides nothing. */
+    long busyMillis() {
+        return busyNanos / 1_000_000;
     }
 
     public boolean hasLeader() {
@@ -105,9 +111,11 @@ public final class SimulatedController {
 
     private void handle(Controller target, Consumer<Controller> event) {
         if (target != null && target == controller) {
+            long startNanos = System.nanoTime();
             target.advanceTo(world.nowMillis());
             event.accept(target);
             target.act();
+            busyNanos += System.nanoTime() - startNanos;
         }
     }
 

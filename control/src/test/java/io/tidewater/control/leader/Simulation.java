@@ -165,6 +165,10 @@ final class Simulation {
         return controller.state();
     }
 
+    long busyMillis() {
+        return controller.busyMillis();
+    }
+
     long changes() {
         return controller.changes();
     }

@@ -392,7 +392,7 @@ class SimulationTest {
     private static final class Meter {
         private final Simulation cluster;
         private final int size;
-        private long[] last = new long[5];
+        private long[] last = new long[6];
 
         Meter(Simulation cluster, int size) {
             this.cluster = cluster;
@@ -416,15 +416,20 @@ class SimulationTest {
 
         void print(String phase) {
             System.out.printf(
-                    "%,5d nodes %-10s %,7d ms %,4d changes %,8d messages %,12d bytes; news for each node %,7d bytes; at most %d peers%n",
+                    "%,5d nodes %-10s %,7d ms %,4d changes %,8d messages %,12d bytes %,5d ms of CPU; news for each node %,7d bytes; at most %d peers and %,d bytes served so far%n",
                     size,
                     phase,
                     cluster.nowMillis - last[0],
                     changes(),
                     messages(),
                     cluster.bytes - last[3],
+                    cluster.busyMillis() - last[5],
                     newsBytes() / size,
-                    Math.max(0, replicaPeers(cluster).getMax()));
+                    Math.max(0, replicaPeers(cluster).getMax()),
+                    cluster.nodes.values().stream()
+                            .mapToLong(node -> node.servedBytes)
+                            .max()
+                            .orElse(0));
             last = totals();
         }
 
@@ -432,7 +437,9 @@ class SimulationTest {
             long news = cluster.nodes.values().stream()
                     .mapToLong(node -> node.receivedBytes)
                     .sum();
-            return new long[] {cluster.nowMillis, cluster.changes(), cluster.messages, cluster.bytes, news};
+            return new long[] {
+                cluster.nowMillis, cluster.changes(), cluster.messages, cluster.bytes, news, cluster.busyMillis()
+            };
         }
     }
 }
