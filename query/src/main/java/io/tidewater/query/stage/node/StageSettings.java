@@ -20,7 +20,7 @@ public final class StageSettings {
     public static final Setting<Long> OPEN_BYTES = Setting.bytes(
             "view.open_bytes",
             "64GiB",
-            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. It is at most half of the cache. They never hold more than half.");
+            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. It is at most half of the cache.");
 
     public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, DELETE_AFTER, OPEN_BYTES);
 
