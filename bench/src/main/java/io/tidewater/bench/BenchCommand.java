@@ -37,7 +37,7 @@ public abstract class BenchCommand implements Callable<Integer> {
 
     @Parameters(
             paramLabel = "WORKLOAD",
-            description = "halyard, halyard-burst, large, small, bulk, or a workload file.")
+            description = "halyard, halyard-burst, large, small, bulk, quiet, or a workload file.")
     private String workloadName;
 
     @Option(names = "--seconds", paramLabel = "S", description = "How long to measure. Default: the workload's.")

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * sent.
  */
 final class SendWindow {
-    /** A partition remembers this many batches of a producer, so every retry can be compared with its original. */
-    static final int MAX_IN_FLIGHT = 32;
-
     private static final long SILENCE_NANOS = MILLISECONDS.toNanos(200);
     /** A deposed leader may report a gap that is none. One that persists means that replicated batches are gone. */
     private static final int MAX_GAPS = 20;
@@ -50,6 +47,7 @@ final class SendWindow {
         final HeldBatch batch;
         final long deadlineNanos;
         State state = State.UNSENT;
+        long sentNanos;
         /** Attempts that may have written it: all but those known to have been refused. */
         int doubts;
 
@@ -73,12 +71,10 @@ final class SendWindow {
     /** Consecutive sequences that have been sent at least once, oldest first. */
     private final List<Slot> window = new ArrayList<>();
 
+    private final Allowance allowance = new Allowance();
     private final Deque<Step> steps = new ArrayDeque<>(4);
 
     private int round;
-    /** One after a failure, so that a single batch tries the way; each success then adds one. */
-    private int allowance = MAX_IN_FLIGHT;
-
     private int failures;
     private int gaps;
     private boolean paused;
@@ -193,7 +189,7 @@ final class SendWindow {
         Slot oldest = window.getFirst();
         if (!status.written()) {
             window.forEach(slot -> slot.doubts = 0);
-            stop(cause);
+            stop(cause, nowNanos);
         } else if (status.generation() == generation && isOurs(oldest, status.nextSequence())) {
             if (oldest.state != State.REPLICATED) {
                 oldest.state = State.REPLICATED;
@@ -201,19 +197,21 @@ final class SendWindow {
             }
             startRound(nowNanos);
         } else {
-            stop(Problem.of(ErrorCode.FENCED, "Another writer has taken over the producer ID")
-                    .withGeneration(status.generation()));
+            stop(
+                    Problem.of(ErrorCode.FENCED, "Another writer has taken over the producer ID")
+                            .withGeneration(status.generation()),
+                    nowNanos);
         }
     }
 
-    void onStatusFailed() {
+    void onStatusFailed(long nowNanos) {
         Problem cause = requireNonNull(settlingAfter);
         settlingAfter = null;
-        stop(cause);
+        stop(cause, nowNanos);
     }
 
     private void decide(long nowNanos) {
-        releaseReplicated();
+        releaseReplicated(nowNanos);
         if (paused && nowNanos - resumeNanos >= 0) {
             paused = false;
             suspectNanos = nowNanos + SILENCE_NANOS;
@@ -223,15 +221,15 @@ final class SendWindow {
         }
         if (!paused) {
             confirm();
-            send();
+            send(nowNanos);
         }
     }
 
-    private void releaseReplicated() {
+    private void releaseReplicated(long nowNanos) {
         while (!window.isEmpty() && window.getFirst().state == State.REPLICATED) {
             Slot done = window.removeFirst();
             steps.add(new Step.Replicated(done.batch, requireNonNull(done.ack)));
-            allowance = Math.min(MAX_IN_FLIGHT, allowance + 1);
+            allowance.onReplicated(done.sentNanos, nowNanos, window.size() + 1, done.batch.sizeBytes());
             failures = 0;
             gaps = 0;
         }
@@ -242,18 +240,22 @@ final class SendWindow {
         if (oldest.state == State.FAILED) {
             Problem problem = requireNonNull(oldest.problem);
             if (!problem.code().isTransient() && !(problem.code() == ErrorCode.SEQUENCE_GAP && ++gaps <= MAX_GAPS)) {
-                giveUp(problem);
+                giveUp(problem, nowNanos);
                 return false;
             }
             retry(problem, nowNanos);
         }
         if (nowNanos - oldest.deadlineNanos >= 0) {
-            giveUp(Problem.of(
-                    ErrorCode.TIMEOUT,
-                    "Batch %d was not replicated within the delivery timeout: %s"
-                            .formatted(
-                                    oldest.batch.sequence(),
-                                    oldest.problem == null ? "its leader did not answer" : oldest.problem.message())));
+            giveUp(
+                    Problem.of(
+                            ErrorCode.TIMEOUT,
+                            "Batch %d was not replicated within the delivery timeout: %s"
+                                    .formatted(
+                                            oldest.batch.sequence(),
+                                            oldest.problem == null
+                                                    ? "its leader did not answer"
+                                                    : oldest.problem.message())),
+                    nowNanos);
             return false;
         }
         if (!paused && nowNanos - suspectNanos >= 0) {
@@ -279,8 +281,9 @@ final class SendWindow {
         steps.add(new Step.Confirm(last.batch.sequence(), requireNonNull(last.ack), round));
     }
 
-    private void send() {
-        for (int index = 0; index < allowance; index++) {
+    private void send(long nowNanos) {
+        long bytes = 0;
+        for (int index = 0; index < allowance.batches() && bytes < allowance.bytes(); index++) {
             boolean first = index == window.size();
             if (first && queued.isEmpty()) {
                 return;
@@ -289,11 +292,13 @@ final class SendWindow {
                 window.add(queued.remove());
             }
             Slot slot = window.get(index);
+            bytes += slot.batch.sizeBytes();
             if (slot.state == State.FAILED) {
                 return;
             }
             if (slot.state == State.UNSENT) {
                 slot.state = State.SENT;
+                slot.sentNanos = nowNanos;
                 slot.doubts++;
                 steps.add(new Step.Write(slot.batch, first ? firstLevel : Level.REPLICATED, round));
             }
@@ -311,7 +316,7 @@ final class SendWindow {
 
     private void startRound(long nowNanos) {
         round++;
-        allowance = 1;
+        allowance.restart();
         paused = false;
         confirming = false;
         suspectNanos = nowNanos + SILENCE_NANOS;
@@ -322,14 +327,14 @@ final class SendWindow {
         }
     }
 
-    private void giveUp(Problem problem) {
+    private void giveUp(Problem problem, long nowNanos) {
         round++;
         // Once another writer has the ID, "written" could be about its rows.
         boolean takenOver = problem.code() == ErrorCode.FENCED
                 || problem.code() == ErrorCode.SEQUENCE_REUSED
                 || problem.code() == ErrorCode.ALREADY_WRITTEN;
         if (takenOver || window.stream().allMatch(slot -> slot.doubts == 0)) {
-            stop(problem);
+            stop(problem, nowNanos);
         } else {
             settlingAfter = problem;
             steps.add(new Step.Settle(window.getFirst().batch.sequence()));
@@ -337,8 +342,8 @@ final class SendWindow {
     }
 
     /** Even a batch that is known to be replicated fails if an earlier one does, since a success vouches for those. */
-    private void stop(Problem problem) {
-        releaseReplicated();
+    private void stop(Problem problem, long nowNanos) {
+        releaseReplicated(nowNanos);
         stoppedBy = problem;
         window.addAll(queued);
         queued.clear();

@@ -220,7 +220,7 @@ final class Sender implements Router.Follower {
                             if (failure == null) {
                                 window.onStatus(status, System.nanoTime());
                             } else {
-                                window.onStatusFailed();
+                                window.onStatusFailed(System.nanoTime());
                             }
                             advance();
                         },

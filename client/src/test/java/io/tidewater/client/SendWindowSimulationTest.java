@@ -131,7 +131,7 @@ class SendWindowSimulationTest {
             switch (step) {
                 case Step.Write write -> {
                     long sequence = write.batch().sequence();
-                    assertThat(sequence).isLessThan(replicated.size() + (long) SendWindow.MAX_IN_FLIGHT);
+                    assertThat(sequence).isLessThan(replicated.size() + (long) Allowance.MAX_BATCHES);
                     call(
                             () -> partition.append(
                                     sequence, 0, write.level(), write.batch().rows()),
@@ -150,7 +150,7 @@ class SendWindowSimulationTest {
                     call(
                             () -> partition.status(sequence, 0),
                             status -> window.onStatus(status, now),
-                            _ -> window.onStatusFailed());
+                            _ -> window.onStatusFailed(now));
                 case Step.Replicated(HeldBatch batch, WriteAck ack) -> {
                     assertThat(batch.sequence()).as("seed %d", seed).isEqualTo(replicated.size());
                     replicated.add(ack);

@@ -32,6 +32,7 @@ import io.tidewater.server.service.Services;
 import io.tidewater.server.service.Workers;
 import io.tidewater.server.stage.StageSources;
 import io.tidewater.server.stage.Stages;
+import io.tidewater.server.write.FairLogs;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
@@ -172,7 +173,8 @@ public final class Node implements AutoCloseable {
                 store::isKnownDown);
         Stages stages = new Stages(context, cluster, tables, router, sources, timer);
         laterStages.complete(stages);
-        WriteGateway writes = new WriteGateway(context, cluster, log.logs(), lake.catalog(), router, stages);
+        FairLogs fairLogs = own(new FairLogs(context, log.logs()));
+        WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
         laterWrites.complete(writes);
 
         Services services = new Services(cluster, tables, writes, stages, query.sql(), own(new Workers(own.cores())));

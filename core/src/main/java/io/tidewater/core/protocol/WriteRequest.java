@@ -69,6 +69,11 @@ public record WriteRequest(
                         batch);
     }
 
+    /** This write, with the time that it has left. */
+    public WriteRequest within(int millis) {
+        return new WriteRequest(tableId, partition, producer, sequence, generation, level, millis, batch);
+    }
+
     public boolean hasProducer() {
         return !producer.isEmpty();
     }

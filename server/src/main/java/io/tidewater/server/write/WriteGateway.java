@@ -243,15 +243,7 @@ public final class WriteGateway implements RowWriter {
             }
             uncertain.incrementAndGet();
             lastProblem = null;
-            WriteRequest timed = new WriteRequest(
-                    request.tableId(),
-                    request.partition(),
-                    request.producer(),
-                    request.sequence(),
-                    request.generation(),
-                    request.level(),
-                    deadline.remainingMillis(),
-                    request.batch());
+            WriteRequest timed = request.within(deadline.remainingMillis());
             lastAttempt = node.peers()
                     .call(nodeId, FORWARD, timed, deadline.remainingMillis() + ANSWER_GRACE_MILLIS)
                     .handle((ack, failure) -> {

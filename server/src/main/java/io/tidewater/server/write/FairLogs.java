@@ -1,0 +1,227 @@
+package io.tidewater.server.write;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Shares the log among producers when they offer more than the machines can do. Writes pass straight through while the
+ * {@link WriteWindow} has room, and otherwise wait in a {@link FairQueue}. Waiting costs nothing, whereas a refused batch
+ * has been read in vain and comes again, so writes are refused only when the queue is out of memory or they are out of time.
+ */
+public final class FairLogs implements PartitionLogs, AutoCloseable {
+    private static final long MIN_WINDOW_BYTES_PER_CORE = 192 << 10;
+
+    /** What a write costs beyond its bytes. */
+    private static final int WRITE_BYTES = 512;
+
+    private static final int SMALL_BATCH_BYTES = 16 << 10;
+    private static final int MAX_WAIT_MILLIS = 5_000;
+
+    /** Writes without a producer have no order, and are told apart only by size. */
+    private record Sender(long tableId, String producer, boolean small) {}
+
+    private record Waiting(WriteRequest request, long sinceNanos, CompletableFuture<WriteAck> answer) {
+        int waitedMillis(long nowNanos) {
+            return (int) NANOSECONDS.toMillis(nowNanos - sinceNanos);
+        }
+    }
+
+    private final String nodeId;
+    private final PartitionLogs logs;
+    private final long maxWaitingBytes;
+    private final LongAdder refusals;
+
+    /** Answers come on the log's thread, which should not also do the work of passing on the next writes. */
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("write-queue").daemon().factory(), (_, _) -> {});
+
+    // Guarded by this.
+    private final WriteWindow window;
+    private final FairQueue<Waiting> queue = new FairQueue<>(waiting -> costBytes(waiting.request()));
+    private boolean passing;
+    private boolean ticking;
+    private int lastWaitMillis;
+
+    public FairLogs(NodeContext node, PartitionLogs logs) {
+        this.nodeId = node.nodeId();
+        this.logs = logs;
+        this.maxWaitingBytes = node.memoryBytes() / 32;
+        this.window =
+                new WriteWindow(MIN_WINDOW_BYTES_PER_CORE * node.cores(), node.memoryBytes() / 64, System.nanoTime());
+        this.refusals = node.metrics()
+                .counter("log_refusals_total{cause=\"busy\"}", "Writes refused before they were sequenced");
+        node.metrics().gauge("write_queue_bytes", "Writes that wait for their turn at the log", this::waitingBytes);
+        node.metrics().gauge("write_window_bytes", "How much may be on its way through the log", this::windowBytes);
+    }
+
+    @Override
+    public CompletableFuture<WriteAck> append(WriteRequest request) {
+        long nowNanos = System.nanoTime();
+        synchronized (this) {
+            window.advance(nowNanos);
+            if (passing || queue.waitingBytes() > 0 || !window.hasRoom()) {
+                return enqueue(request, nowNanos);
+            }
+            window.opened(costBytes(request));
+        }
+        return pass(request, nowNanos);
+    }
+
+    @Override
+    public CompletableFuture<WriteStatus> status(StatusRequest request) {
+        return logs.status(request);
+    }
+
+    @Override
+    public CompletableFuture<List<LedPartition>> prove(long tableId) {
+        return logs.prove(tableId);
+    }
+
+    @Override
+    public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
+        return logs.await(marks, level, deadline);
+    }
+
+    @Override
+    public void close() {
+        thread.shutdownNow();
+        refuseAfter(0);
+    }
+
+    private synchronized CompletableFuture<WriteAck> enqueue(WriteRequest request, long nowNanos) {
+        boolean small = request.batch().sizeBytes() <= SMALL_BATCH_BYTES;
+        Sender sender = new Sender(request.tableId(), request.producer(), small && !request.hasProducer());
+        // Floods leave half of the memory to those who are quiet.
+        long limitBytes = queue.isQuiet(sender) ? maxWaitingBytes : maxWaitingBytes / 2;
+        if (queue.waitingBytes() > limitBytes || thread.isShutdown()) {
+            return CompletableFuture.failedFuture(refusal());
+        }
+        Waiting waiting = new Waiting(request, nowNanos, new CompletableFuture<>());
+        boolean first = queue.isQuiet(sender) ? window.hasRoomForQuiet() : window.hasRoom();
+        queue.add(sender, waiting);
+        if (first) {
+            startPassing();
+        }
+        if (!ticking) {
+            ticking = true;
+            thread.schedule(this::tick, WriteWindow.PERIOD_NANOS, NANOSECONDS);
+        }
+        return waiting.answer();
+    }
+
+    private CompletableFuture<WriteAck> pass(WriteRequest request, long nowNanos) {
+        int bytes = costBytes(request);
+        CompletableFuture<WriteAck> answer = logs.append(request);
+        answer.whenComplete((ack, _) -> {
+            long tookNanos = System.nanoTime() - nowNanos;
+            synchronized (this) {
+                window.closed(bytes);
+                if (ack != null && ack.level() != Level.ACCEPTED && !ack.duplicate()) {
+                    window.replicatedAfter(tookNanos);
+                }
+                startPassing();
+            }
+        });
+        return answer;
+    }
+
+    private synchronized void startPassing() {
+        if (!passing && queue.waitingBytes() > 0 && window.hasRoomForQuiet()) {
+            passing = true;
+            thread.execute(this::passWaiting);
+        }
+    }
+
+    /** While this runs no write goes straight through, since it could overtake one of its producer's. */
+    private void passWaiting() {
+        while (true) {
+            long nowNanos = System.nanoTime();
+            Waiting next;
+            synchronized (this) {
+                window.advance(nowNanos);
+                next = window.hasRoomForQuiet() ? queue.poll(!window.hasRoom()) : null;
+                if (next == null) {
+                    passing = false;
+                    return;
+                }
+                window.opened(costBytes(next.request()));
+                lastWaitMillis = Math.max(next.waitedMillis(nowNanos), lastWaitMillis - lastWaitMillis / 8);
+            }
+            WriteRequest request = next.request();
+            pass(request.within(Math.max(1, request.timeoutMillis() - next.waitedMillis(nowNanos))), nowNanos)
+                    .whenComplete((ack, failure) -> {
+                        if (failure == null) {
+                            next.answer().complete(ack);
+                        } else {
+                            next.answer().completeExceptionally(failure);
+                        }
+                    });
+        }
+    }
+
+    private void tick() {
+        refuseAfter(MAX_WAIT_MILLIS);
+        synchronized (this) {
+            window.advance(System.nanoTime());
+            startPassing();
+            ticking = queue.waitingBytes() > 0;
+            if (ticking) {
+                thread.schedule(this::tick, WriteWindow.PERIOD_NANOS, NANOSECONDS);
+            }
+        }
+    }
+
+    /** Refuses the writes that have waited so long, or whose own time would be up before the next tick. */
+    private void refuseAfter(int millis) {
+        long nowNanos = System.nanoTime();
+        long tickMillis = MILLISECONDS.convert(WriteWindow.PERIOD_NANOS, NANOSECONDS);
+        List<Waiting> late;
+        synchronized (this) {
+            late = queue.remove(waiting -> waiting.waitedMillis(nowNanos)
+                    >= Math.min(millis, waiting.request().timeoutMillis() - tickMillis));
+        }
+        late.forEach(waiting -> waiting.answer().completeExceptionally(refusal()));
+    }
+
+    private synchronized TidewaterException refusal() {
+        refusals.increment();
+        long hintMillis = Math.clamp(lastWaitMillis, 100, MAX_WAIT_MILLIS);
+        return Problem.of(ErrorCode.OVERLOADED, "Node " + nodeId + " is offered more rows than it can write")
+                .withOutcome(Outcome.NOT_WRITTEN)
+                .withRetryAfterMillis(
+                        hintMillis / 2 + ThreadLocalRandom.current().nextLong(hintMillis))
+                .toException();
+    }
+
+    private synchronized long waitingBytes() {
+        return queue.waitingBytes();
+    }
+
+    private synchronized long windowBytes() {
+        return window.limitBytes();
+    }
+
+    private static int costBytes(WriteRequest request) {
+        return WRITE_BYTES + request.batch().sizeBytes();
+    }
+}
