@@ -26,8 +26,16 @@ A statement can also grow before it runs. DuckDB's parser copies the subject of 
 characters, ran a 256 MiB engine out of memory. Macros such as `nullif`, select aliases and the size checks themselves copy in the same way. So
 the copies are counted first, from tokens for CASE and from the tree for the rest.
 
-This stops accidents and the well-known tricks, and no more. A chain of subqueries that each join two different strings still doubles them at
-each step, and a LIKE pattern can still take very long in one call.
+### What escapes DuckDB's limit
+
+My guess was that aggregates' states did, and I wrote a watcher that interrupted statements when the process grew. Its test failed, because DuckDB
+had refused the query by itself. So I ran 16 hostile queries on a bare engine with 128 MB. `string_agg`, `mode`, `median`, `histogram` and chains
+of subqueries all hit the limit, and LIKE patterns with many `%` took milliseconds. What passed 1.5 GB within two seconds was always **one
+expression**: 31 nested `hex`, nested lambdas, `list_reduce` with a growing accumulator. An interrupt does not reach those, so the watcher was
+useless and was never committed. One LIKE of a 100 kB pattern on 30 MB had not ended after ten minutes.
+
+Every lambda now calls back into Java for each vector, which can throw. Nests of encodings, accumulators and long patterns get size checks.
+This is still no sandbox: 100 nested `upper` over 2,048 rows of 256 KiB hold all their results at once (reasoned, not run).
 
 ## Admission
 

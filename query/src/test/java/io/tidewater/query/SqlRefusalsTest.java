@@ -38,6 +38,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,6 +162,9 @@ class SqlRefusalsTest {
             SELECT replace(repeat('x', 10000), 'x', repeat('x', 10000))            # replace could make
             SELECT levenshtein(repeat('x', 10000), repeat('y', 10000))             # lengths multiply
             WITH RECURSIVE r(s, n) AS (SELECT 'x', 1 UNION ALL SELECT s || s, n + 1 FROM r WHERE n < 25) FROM r # || would make
+            SELECT bin(bin(bin(repeat('x', 100000))))                              # bin would make
+            SELECT list_reduce(list_resize(['x'], 40, 'x'), lambda a, b: hex(a))    # list_reduce would make
+            SELECT repeat('a', 30000000) LIKE '%' || repeat('a', 100000) || '_b'   # lengths multiply
             UPDATE readings SET wh = 0                                             # only ever appended
             DELETE FROM readings                                                   # only ever appended
             SELECT 1; SELECT 2                                                     # exactly one statement
@@ -215,6 +220,22 @@ class SqlRefusalsTest {
     }
 
     @Test
+    void lambdasGiveTheirUsualValues() {
+        assertThat(rows("""
+                        SELECT list_transform([1, NULL], lambda x, i: coalesce(x, 7) + i)::TEXT,
+                          list_filter([1, 2, NULL], lambda x: x > 1)::TEXT, list_reduce([1, 2, 3], lambda a, b: a * b),
+                          [[y * x FOR y IN [1, 2]] FOR x IN [3, 4] IF x > 3]::TEXT""", Access.ALL)).hasToString("[[[2, 9], [2], 6, [[4, 8]]]]");
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void lambdasThatOutgrowTheNodeAreStopped() {
+        String squares = "list_transform(range(30000), lambda x: list_transform(range(30000), lambda y: x * y))";
+
+        assertThat(refusal("SELECT len(" + squares + ")", Access.ALL)).hasMessageContaining("more memory");
+    }
+
+    @Test
     void sizeAndNestingAreBounded() {
         assertThat(rows("SELECT 0" + " + 1".repeat(150), Access.ALL)).hasToString("[[150]]");
         assertThat(rows("FROM (".repeat(100) + "SELECT count(*) FROM readings" + ")".repeat(100), Access.ALL))
@@ -228,6 +249,8 @@ class SqlRefusalsTest {
                         Access.ALL))
                 .hasMessageContaining("nested too deeply");
         assertThat(refusal("SELECT " + "nullif(".repeat(18) + "1" + ", 2)".repeat(18), Access.ALL))
+                .hasMessageContaining("nested too deeply");
+        assertThat(refusal("SELECT " + "hex(".repeat(40) + "'x'" + ")".repeat(40), Access.ALL))
                 .hasMessageContaining("nested too deeply");
         assertThat(refusal("SELECT 1" + " ".repeat(1 << 20), Access.ALL).code()).isEqualTo(ErrorCode.TOO_LARGE);
         assertThat(refusal("SELECT 1 IN (" + "1,".repeat(120_000) + "1)", Access.ALL)

@@ -99,6 +99,10 @@ final class Bindings {
         }
     }
 
+    boolean isRevoked() {
+        return revoked;
+    }
+
     private static boolean standsAlone(Input input, RowSource source) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         names.add("");

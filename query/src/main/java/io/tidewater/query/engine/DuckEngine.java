@@ -99,6 +99,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
             InputFunction.register(database, session.connection(), callbacks);
             RangeFunction.register(session.connection(), callbacks);
         });
+        register(Checkpoint.failingAbove(memoryBytes + node.memoryBytes() / 4));
         statements = node.metrics().counter("engine_statements_total", "Statements and fragments run in DuckDB");
         node.metrics().gauge("engine_statements_running", "Statements that DuckDB is running", running::size);
     }

@@ -6,6 +6,7 @@ import io.tidewater.query.sql.tree.Expr.Call;
 import io.tidewater.query.sql.tree.Expr.Cast;
 import io.tidewater.query.sql.tree.Expr.Parameter;
 import io.tidewater.query.sql.tree.Item;
+import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.Query;
 import io.tidewater.query.sql.tree.Relation;
 import io.tidewater.query.sql.tree.Select;
@@ -93,6 +94,8 @@ public final class Confinement {
                 yield window;
             }
             case Call call -> confineCall(call);
+            case Expr.Operation(Operator operator, List<Expr> operands)
+            when operator == Operator.LAMBDA -> SizeGuards.guardLambda(operands.getFirst(), operands.getLast());
             default -> expr;
         };
     }

@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.plan;
 
+import io.tidewater.query.engine.Checkpoint;
 import io.tidewater.query.sql.tree.Expr;
 import java.io.IOException;
 import java.io.InputStream;
@@ -46,7 +47,10 @@ final class Functions {
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
     static boolean isPerRow(Expr expr) {
         return expr.nodes().allMatch(node -> switch (node) {
-            case Expr.Call call -> is(call, Kind.SCALAR) || call.name().equals(SizeGuards.CHECK.name());
+            case Expr.Call call ->
+                is(call, Kind.SCALAR)
+                        || call.name().equals(SizeGuards.CHECK.name())
+                        || call.name().equals(Checkpoint.NAME);
             case Expr.Window _, Expr.Subquery _, Expr.Star _, Expr.Positional _ -> false;
             default -> true;
         });

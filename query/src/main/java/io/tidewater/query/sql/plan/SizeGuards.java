@@ -4,16 +4,19 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.engine.Checkpoint;
 import io.tidewater.query.engine.ScalarFunction;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Expr.Call;
 import io.tidewater.query.sql.tree.Expr.Cast;
 import io.tidewater.query.sql.tree.Expr.Literal;
+import io.tidewater.query.sql.tree.Exprs;
 import io.tidewater.query.sql.tree.Item;
 import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Bounds the functions whose cost is out of all proportion to their arguments. DuckDB neither counts their results
@@ -32,6 +35,8 @@ final class SizeGuards {
     private static final long MAX_CONSTANT_BYTES = 32 << 20;
 
     private static final long MAX_COMPARED_PAIRS = 4_000_000;
+    private static final long MAX_MATCHED_PAIRS = 1_000_000_000;
+    private static final int SHORT_PATTERN_CHARS = 100;
     private static final long ELEMENT_BYTES = 8;
 
     /** Replacements that can grow a string by less than this go unchecked, since a check repeats the arguments. */
@@ -39,6 +44,20 @@ final class SizeGuards {
 
     private static final String WIDE_PRINTF = "%[^a-zA-Z%]*([0-9]{4}|\\*)";
     private static final String WIDE_FORMAT = "\\{[^{}]*:[^{}]*([0-9]{4}|\\{)";
+
+    /** Functions that encode their argument, by how many times longer that can make it. */
+    private static final Map<String, Integer> EXPANDING = Map.ofEntries(
+            Map.entry("hex", 2),
+            Map.entry("to_hex", 2),
+            Map.entry("bin", 8),
+            Map.entry("to_binary", 8),
+            Map.entry("base64", 2),
+            Map.entry("to_base64", 2),
+            Map.entry("url_encode", 3),
+            Map.entry("regexp_escape", 2),
+            Map.entry("json_quote", 2),
+            Map.entry("to_json", 2),
+            Map.entry("json_array", 2));
 
     private SizeGuards() {}
 
@@ -56,8 +75,69 @@ final class SizeGuards {
             case "levenshtein", "editdist3", "damerau_levenshtein", "jaro_similarity", "jaro_winkler_similarity" ->
                 arity < 2 ? call : comparison(call);
             case "||", "concat", "concat_ws", "list_concat", "list_cat", "array_concat", "array_cat" -> doubling(call);
-            default -> call;
+            case "~~",
+                    "!~~",
+                    "~~*",
+                    "!~~*",
+                    "~~~",
+                    "like_escape",
+                    "ilike_escape",
+                    "not_like_escape",
+                    "not_ilike_escape" -> arity < 2 ? call : match(call);
+            case "reduce", "list_reduce", "array_reduce" -> arity < 2 ? call : reduction(call);
+            default -> arity == 0 || !EXPANDING.containsKey(call.name()) ? call : expansion(call);
         };
+    }
+
+    static Expr guardLambda(Expr parameters, Expr body) {
+        Expr running = Call.of(Checkpoint.NAME, Operator.IS_NULL.of(firstOf(parameters)));
+        return Operator.LAMBDA.of(parameters, Operator.CASE.of(running, body, Literal.NULL));
+    }
+
+    /** The accumulator can double at each element, which is too fast for a checkpoint. */
+    private static Expr reduction(Call call) {
+        if (!Exprs.isOperation(call.argument(1), Operator.LAMBDA)) {
+            return call;
+        }
+        Expr parameters = call.argument(1).children().getFirst();
+        Expr fits = Call.of(
+                CHECK.name(),
+                Operator.GREATER.of(size(firstOf(parameters)), Literal.of(MAX_ROW_BYTES)),
+                Literal.of("%s would make a value of over %d bytes".formatted(call.name(), MAX_ROW_BYTES)));
+        Expr body = call.argument(1).children().getLast();
+        return withArgument(call, 1, Operator.LAMBDA.of(parameters, Operator.CASE.of(fits, body, Literal.NULL)));
+    }
+
+    private static Expr firstOf(Expr parameters) {
+        return parameters instanceof Call row && !row.arguments().isEmpty() ? row.argument(0) : parameters;
+    }
+
+    /** A pattern may be tried at every place in its subject. A short one stays as it is, for DuckDB to simplify. */
+    private static Expr match(Call call) {
+        if (call.argument(1) instanceof Literal pattern && pattern.text().length() <= SHORT_PATTERN_CHARS) {
+            return call;
+        }
+        Expr pairs = times(size(call.argument(0)), size(call.argument(1)));
+        return check(
+                call,
+                1,
+                Operator.GREATER.of(pairs, Literal.of(MAX_MATCHED_PAIRS)),
+                "can match a string and a pattern whose lengths multiply to at most %d".formatted(MAX_MATCHED_PAIRS));
+    }
+
+    /** One encoding is harmless, but each of a nest multiplies what the last made. */
+    private static Expr expansion(Call call) {
+        return encodedGrowth(call) < HARMLESS_GROWTH
+                ? call
+                : limit(call, 0, times(size(call.argument(0)), Literal.of(EXPANDING.getOrDefault(call.name(), 1))));
+    }
+
+    private static double encodedGrowth(Expr expr) {
+        double inner = expr.children().stream()
+                .mapToDouble(SizeGuards::encodedGrowth)
+                .max()
+                .orElse(1);
+        return expr instanceof Call call ? inner * EXPANDING.getOrDefault(call.name(), 1) : inner;
     }
 
     private static Expr resizedBytes(Call call) {
