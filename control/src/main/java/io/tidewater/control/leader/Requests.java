@@ -6,6 +6,8 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Ledger;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,9 @@ final class Requests {
     private static final int MAX_HELD = 4_096;
     /** How long the first table waits for voters to register, so that it is spread over them too. */
     private static final long VOTER_WAIT_MILLIS = 3_000;
+
+    /** How long edits wait for a store that is known to be down, in case it is only restarting. */
+    private static final long STORE_WAIT_MILLIS = 3_000;
 
     private static final class Held {
         final ControlProtocol.Request request;
@@ -46,6 +51,7 @@ final class Requests {
     private final Roster roster;
     private final List<Held> held = new ArrayList<>();
     private @Nullable Stored stored;
+    private long storeUpAtMillis;
 
     Requests(List<String> voters, Roster roster) {
         this.voters = voters;
@@ -71,6 +77,9 @@ final class Requests {
     /** Returns whether a request waits for the draft to commit, even if it changes nothing. */
     boolean decide(Draft draft, Planner planner, long ledForMillis, boolean storeKnownDown) {
         finishPending(draft, planner);
+        if (!storeKnownDown) {
+            storeUpAtMillis = ledForMillis;
+        }
         boolean decided = false;
         for (Held one : held) {
             if (one.decided == null && one.versionToSpread == 0) {
@@ -166,8 +175,11 @@ final class Requests {
         if (stored != null && stored.requestId() == requestId && stored.refusal() != null) {
             return Answer.refused(stored.refusal());
         }
-        Answer waitingForStore = Answer.waiting("the object store");
-        if (draft.ledger().pending() != null) {
+        Ledger.Pending pending = draft.ledger().pending();
+        Answer waitingForStore = ledForMillis - storeUpAtMillis < STORE_WAIT_MILLIS
+                ? Answer.waiting("the object store")
+                : Answer.refused(storeDown(pending != null && pending.requestId() == requestId));
+        if (pending != null) {
             return waitingForStore;
         }
         Problem refusal = Edits.refusal(edit, draft);
@@ -187,5 +199,18 @@ final class Requests {
             draft.setLedger(draft.ledger().withPending(new Ledger.Pending(requestId, edit)));
         }
         return waitingForStore;
+    }
+
+    private static Problem storeDown(boolean started) {
+        return started
+                ? Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "The object store is down. The change has started, and will be made once the store is back")
+                        .withOutcome(Outcome.UNKNOWN)
+                : Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "The object store is down, and definitions cannot change without it")
+                        .withOutcome(Outcome.NOT_WRITTEN)
+                        .withRetryAfterMillis(1_000);
     }
 }
