@@ -55,7 +55,8 @@ final class CacheSpace {
 
     private final Path directory;
     private final long maxBytes;
-    private final LongSupplier spareDiskBytes;
+    private final LongSupplier freeDiskBytes;
+    private final long minFreeBytes;
     private final LongAdder evictions;
     /** The least recently leased comes first. */
     private final Map<String, Slot> slots = new LinkedHashMap<>(16, 0.75f, true);
@@ -65,11 +66,11 @@ final class CacheSpace {
     private long usedBytes;
     private long lastSerial;
 
-    /** {@code spareDiskBytes} is how much more of the disk the cache may take; below zero, it gives some back. */
-    CacheSpace(Path directory, long maxBytes, LongSupplier spareDiskBytes, LongAdder evictions) {
+    CacheSpace(Path directory, long maxBytes, LongSupplier freeDiskBytes, long minFreeBytes, LongAdder evictions) {
         this.directory = directory;
         this.maxBytes = maxBytes;
-        this.spareDiskBytes = spareDiskBytes;
+        this.freeDiskBytes = freeDiskBytes;
+        this.minFreeBytes = minFreeBytes;
         this.evictions = evictions;
     }
 
@@ -155,11 +156,15 @@ final class CacheSpace {
     }
 
     private boolean awaitRoom(Slot slot, long bytes, Deadline deadline) throws InterruptedException {
-        long spareBytes = spareDiskBytes.getAsLong();
+        long freeBytes = freeDiskBytes.getAsLong();
         List<Slot> evicted = new ArrayList<>();
         try {
             synchronized (this) {
-                long limitBytes = Math.min(maxBytes, usedBytes + spareBytes) - bytes;
+                long limitBytes = limitBytes(freeBytes) - bytes;
+                // No lease that ends could make room.
+                if (limitBytes < slot.bytes) {
+                    return false;
+                }
                 while (!evictDownTo(limitBytes, evicted)) {
                     if (deadline.hasPassed()) {
                         return false;
@@ -181,11 +186,11 @@ final class CacheSpace {
 
     /** Gives disk back when others have filled it. */
     void trim() {
-        long spareBytes = spareDiskBytes.getAsLong();
+        long freeBytes = freeDiskBytes.getAsLong();
         List<Slot> evicted = new ArrayList<>();
         boolean fits;
         synchronized (this) {
-            fits = evictDownTo(Math.min(maxBytes, usedBytes + spareBytes), evicted);
+            fits = evictDownTo(limitBytes(freeBytes), evicted);
         }
         evicted.forEach(CacheSpace::delete);
         if (!fits) {
@@ -214,6 +219,12 @@ final class CacheSpace {
         } catch (IOException _) {
             return false;
         }
+    }
+
+    /** It shrinks to leave the disk some room, but not to nothing: on a full disk, queries then take turns in what is left. */
+    private long limitBytes(long freeBytes) {
+        long possibleBytes = usedBytes + freeBytes;
+        return Math.min(maxBytes, Math.max(possibleBytes - minFreeBytes, Math.min(possibleBytes, minFreeBytes / 4)));
     }
 
     private void charge(Slot slot, long bytes) {

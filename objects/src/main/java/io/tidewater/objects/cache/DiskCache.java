@@ -36,7 +36,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
     private static final Setting<Long> MIN_FREE_BYTES = Setting.bytes(
             "cache.min_free_bytes",
             "1GiB",
-            "The cache shrinks to leave this much of its disk free. Unless it is set, at most a fiftieth of the disk.");
+            "The cache shrinks to leave this much of its disk free, but keeps a quarter as much for queries. Unless it is set, at most a fiftieth of the disk.");
     private static final Setting<Long> VERIFY_INTERVAL = Setting.millis(
             "cache.verify_interval", "30m", "How long a cached block is used before its checksum is checked again.");
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
@@ -77,7 +77,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
             CacheSpace space = new CacheSpace(
                     copies,
                     sized(context, MAX_BYTES, diskBytes / 10),
-                    () -> freeDiskBytes.getAsLong() - minFreeBytes,
+                    freeDiskBytes,
+                    minFreeBytes,
                     metrics.counter("cache_evictions_total", "Objects evicted from the file cache"));
             space.load();
             metrics.gauge("cache_bytes", "Bytes in the file cache", space::usedBytes);

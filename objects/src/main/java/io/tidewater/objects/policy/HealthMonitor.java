@@ -18,6 +18,7 @@ final class HealthMonitor {
     private final Runnable probe;
     private final Runnable onOutage;
     private final ExecutorService executor;
+    private long failedAttempts;
     private volatile boolean down;
     private volatile String lastFailure = "";
 
@@ -50,6 +51,7 @@ final class HealthMonitor {
 
     synchronized void failed(AttemptFailure failure) {
         lastFailure = String.valueOf(failure.getMessage());
+        failedAttempts++;
         health.failed(System.nanoTime());
         publish();
         notifyAll();
@@ -58,6 +60,15 @@ final class HealthMonitor {
     /** Returns whether the store is up. */
     synchronized boolean awaitUp(Deadline deadline) throws InterruptedException {
         while (down && !deadline.hasPassed()) {
+            wait(Math.max(1, deadline.remainingMillis()));
+        }
+        return !down;
+    }
+
+    /** The same, but it gives up as soon as one more probe has failed. */
+    synchronized boolean awaitNews(Deadline deadline) throws InterruptedException {
+        long failedBefore = failedAttempts;
+        while (down && failedAttempts == failedBefore && !deadline.hasPassed()) {
             wait(Math.max(1, deadline.remainingMillis()));
         }
         return !down;

@@ -191,7 +191,7 @@ public final class StorePolicy implements AutoCloseable {
             return;
         }
         boolean patient = request.mode() == Mode.WRITE;
-        if (!health.awaitUp(patient ? deadline : deadline.atMostMillis(RECOVERY_GRACE_MILLIS))) {
+        if (!(patient ? health.awaitUp(deadline) : health.awaitNews(deadline.atMostMillis(RECOVERY_GRACE_MILLIS)))) {
             throw unavailable(request, "it is down: " + health.lastFailure(), null);
         }
         if (patient) {

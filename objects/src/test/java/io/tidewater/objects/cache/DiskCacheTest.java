@@ -158,10 +158,9 @@ class DiskCacheTest {
     }
 
     @Test
-    void fullDiskRefusesAndClearsByItself() throws IOException {
+    void aFullDiskWithAnEmptyCacheRefusesAndClearsByItself() throws IOException {
         start("64MiB");
         byte[] content = object("b", MIB);
-        read("a", object("a", MIB));
         freeDiskBytes.set(0);
         assertFails(ErrorCode.OVERLOADED, () -> read("b", content));
         Path sealed = Files.write(cache.scratchFile(), content);
@@ -170,6 +169,19 @@ class DiskCacheTest {
         assertThat(bytesOnDisk()).isZero();
         freeDiskBytes.set(1L << 40);
         assertThat(read("b", content)).isEqualTo(MIB);
+    }
+
+    @Test
+    void onAFullDiskReadsTakeTurnsInTheRoomThatTheCacheHas() throws IOException {
+        start("64MiB");
+        byte[] first = object("a", MIB);
+        read("a", first);
+        long bytesBefore = bytesOnDisk();
+        freeDiskBytes.set(0);
+
+        assertThat(read("b", object("b", MIB))).isEqualTo(MIB);
+        assertThat(read("a", first)).isEqualTo(MIB);
+        assertThat(bytesOnDisk()).isLessThanOrEqualTo(bytesBefore);
     }
 
     @Test
