@@ -1,6 +1,7 @@
 package io.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,6 +12,7 @@ import io.tidewater.client.TokenSet;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** An object-store outage that fills the hot tier, on nodes that are real processes. */
 @Timeout(300)
 class OutageTest {
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final String DOWN = "{\"down\": true}";
     private static final String SLOW = "{\"latency_ms\": 500, \"throttle\": 0.5, \"bytes_per_second\": 20000}";
 
@@ -45,6 +48,9 @@ class OutageTest {
     @Test
     void aFullBacklogRefusesWithAHintSurvivesARestartAndDrainsByItself() throws Exception {
         client.query("CREATE TABLE t (n BIGINT, filler TEXT) WITH (partitions = 3)");
+        for (String node : NODES) {
+            awaitSavedCatalog(node);
+        }
         cluster.setStoreFaults(DOWN);
 
         TokenSet written = new TokenSet();
@@ -64,10 +70,15 @@ class OutageTest {
         assertThat(refusal.get("retry_after_ms").asLong()).isPositive();
         assertThat(rows).isPositive();
 
-        cluster.processes().kill(List.of("n2"));
+        cluster.processes().kill(NODES);
         cluster.up();
         Query totals = Query.of("SELECT count(*), count(DISTINCT n), max(n) FROM t");
         assertThat(client.query(totals).toList().getFirst().values()).containsExactly(rows, rows, rows - 1);
+        assertThatThrownBy(() -> cluster.sql("CREATE TABLE other (n BIGINT)"))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        failure -> assertThat(failure.error().get("message").asText())
+                                .contains("store is down"));
 
         cluster.setStoreFaults("{}");
         client.whenReached("durable", List.of(written.token())).join();
@@ -103,6 +114,12 @@ class OutageTest {
     private Token insert(long n) throws IOException {
         JsonNode answer = cluster.sql("INSERT INTO t VALUES (%d, repeat('x', 200000))".formatted(n));
         return Token.parse(answer.get("token").asText());
+    }
+
+    private void awaitSavedCatalog(String node) throws InterruptedException {
+        while (!Files.isDirectory(cluster.processes().stateOf(node).resolve("catalog"))) {
+            Thread.sleep(20);
+        }
     }
 
     private void awaitRow(String sql) throws InterruptedException {

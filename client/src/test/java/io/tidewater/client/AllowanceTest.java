@@ -12,7 +12,7 @@ class AllowanceTest {
     @Test
     void aDistantLeaderGetsTheWholeWindow() {
         for (int round = 0; round < 10; round++) {
-            roundTakes(400 + 10 * round);
+            roundTakes(400 + 10L * round);
         }
 
         assertThat(allowance.batches()).isEqualTo(Allowance.MAX_BATCHES);
@@ -22,7 +22,7 @@ class AllowanceTest {
     void batchesThatWouldOnlyQueueStayWithTheProducerUntilTheLeaderHasRoom() {
         roundTakes(5);
         for (int round = 0; round < 100; round++) {
-            roundTakes(500 * allowance.batches());
+            roundTakes(500L * allowance.batches());
             assertThat(round < 5 || allowance.batches() <= 2).isTrue();
         }
 

@@ -77,6 +77,7 @@ final class TableRoles implements AutoCloseable {
                 table.close();
             }
             if (!state.tables().containsKey(tableId)) {
+                table.follower().forget();
                 services.catalog().forget(tableId);
             }
         });

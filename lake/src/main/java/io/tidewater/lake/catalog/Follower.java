@@ -37,6 +37,7 @@ public final class Follower implements AutoCloseable {
     private final long tableId;
     private final NodeContext node;
     private final NodeCatalog catalog;
+    private final SavedVersion saved;
     private final Loop loop;
     private volatile Sources sources;
 
@@ -44,6 +45,7 @@ public final class Follower implements AutoCloseable {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
+        this.saved = new SavedVersion(node.directory(), tableId);
         this.sources = sources(state, tableId, node.nodeId());
         this.loop = new Loop("Following table " + tableId);
         loop.start(tasks, this::step);
@@ -91,11 +93,16 @@ public final class Follower implements AutoCloseable {
 
     private long step() {
         Sources from = sources;
+        KnownVersion known = catalog.newest(tableId);
+        boolean storeDown = catalog.store().objects().isKnownDown();
+        if (known != null) {
+            saved.save(known, storeDown);
+        } else if (storeDown) {
+            saved.loadInto(catalog);
+        }
         boolean knowsOne = catalog.newest(tableId) != null;
         boolean isCommitter = from.committer().equals(node.nodeId());
-        if (!knowsOne
-                && catalog.store().objects().isKnownDown()
-                && !from.others().isEmpty()) {
+        if (!knowsOne && storeDown && !from.others().isEmpty()) {
             // After a restart during an outage, any node's version is better than none.
             ask(
                     from.others()
@@ -136,9 +143,18 @@ public final class Follower implements AutoCloseable {
         }
     }
 
+    /** The table has been dropped. */
+    public void forget() {
+        saved.delete();
+    }
+
     @Override
     public void close() {
         loop.close();
+        KnownVersion known = catalog.newest(tableId);
+        if (known != null) {
+            saved.save(known, true);
+        }
         sources.changed().complete(null);
     }
 }

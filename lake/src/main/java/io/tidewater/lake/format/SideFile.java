@@ -16,7 +16,9 @@ import java.util.zip.CRC32C;
  */
 public enum SideFile {
     ROOT(0x54575254), // TWRT
-    STATE(0x54575354); // TWST
+    STATE(0x54575354), // TWST
+    /** Only on nodes' disks. */
+    VERSION(0x54575653); // TWVS
 
     private static final byte FORMAT = 1;
     private static final int HEADER_BYTES = 5;

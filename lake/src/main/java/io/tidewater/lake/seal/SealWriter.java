@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns taken records into an uploaded file. It serves all tables on a node. */
@@ -27,6 +28,7 @@ public final class SealWriter implements AutoCloseable {
 
     private final ParquetFiles parquet;
     private final Uploader uploader;
+    private final UploadTurns turns = new UploadTurns(Tasks::nowMillis);
     private final ExecutorService encoders;
     private final LongAdder files;
     private final LongAdder rows;
@@ -78,9 +80,10 @@ public final class SealWriter implements AutoCloseable {
     private DataFile upload(long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
+        Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
         while (true) {
             try {
-                return uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
+                return priority == ObjectStore.Priority.URGENT ? upload.get() : turns.run(written.sizeBytes(), upload);
             } catch (TidewaterException e) {
                 if (!e.code().isTransient() || !wanted.getAsBoolean()) {
                     throw e;

@@ -1,6 +1,5 @@
 package io.tidewater.query.stage.piece;
 
-import io.tidewater.query.parquet.Footer;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;

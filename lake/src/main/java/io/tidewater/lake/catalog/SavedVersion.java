@@ -1,0 +1,75 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Records;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.SideFile;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A late version of one table on this node's disk, so that recent rows can be read when every node has restarted while the
+ * store is down. Any committed version gives exact answers or errors, so it may be old, and it is not synced.
+ */
+final class SavedVersion {
+    private static final long INTERVAL_MILLIS = 10_000;
+
+    /** @param manifests by key, the entries of those that were in memory */
+    record Content(Root root, Map<String, List<FileEntry>> manifests) {}
+
+    private final Path file;
+    private long savedVersion;
+    private long dueMillis = Tasks.nowMillis();
+    private boolean deleted;
+
+    SavedVersion(Path nodeDirectory, long tableId) {
+        file = nodeDirectory.resolve("catalog").resolve(Long.toString(tableId));
+    }
+
+    /** Saves the version if it is new, and unless {@code now}, only every few seconds. */
+    synchronized void save(KnownVersion known, boolean now) {
+        if (deleted || known.version() == savedVersion || !(now || Tasks.nowMillis() >= dueMillis)) {
+            return;
+        }
+        dueMillis = Tasks.nowMillis() + INTERVAL_MILLIS;
+        savedVersion = known.version();
+        try {
+            Path next = Files.createDirectories(file.getParent()).resolve(file.getFileName() + ".next");
+            Content content = new Content(known.root(), known.newsSince(0).entries(null, _ -> null));
+            Files.write(next, SideFile.VERSION.wrap(List.of(Records.toBytes(content))));
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            Loop.report("Saving " + file, e);
+        }
+    }
+
+    /** Gives the catalog the saved version, if there is one that can be read. */
+    void loadInto(NodeCatalog catalog) {
+        try {
+            byte[] bytes = SideFile.VERSION.unwrap(file.toString(), Files.readAllBytes(file));
+            Content content = Records.fromBytes(bytes, Content.class);
+            catalog.adopt(content.root(), content.manifests());
+        } catch (NoSuchFileException _) {
+            // The node has never known a version.
+        } catch (IOException | TidewaterException e) {
+            Loop.report("Reading " + file, e);
+        }
+    }
+
+    synchronized void delete() {
+        deleted = true;
+        try {
+            Files.deleteIfExists(file);
+        } catch (IOException e) {
+            Loop.report("Deleting " + file, e);
+        }
+    }
+}
