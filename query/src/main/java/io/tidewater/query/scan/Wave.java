@@ -1,5 +1,6 @@
 package io.tidewater.query.scan;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Wave {
     private static final int TASKS_PER_NODE = 2;
+    private static final int MAX_STRAGGLERS = 6;
     private static final long PROMPT_MILLIS = 100;
 
     /** Hears of a task that failed, on any thread. If it cannot be tried again, the scan has failed too. */
@@ -45,6 +47,7 @@ final class Wave {
     private final BiFunction<String, Task, @Nullable String> standIns;
     private final Failures failures;
     private final Queue<PositionRanges> covered = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger awaited = new AtomicInteger();
 
     /** @param standIns names another node that could run a slow node's task, or gives null */
     Wave(
@@ -133,8 +136,9 @@ final class Wave {
     private void finish(Turn turn) {
         HedgedTask task = turn.task();
         String node = task.original().node();
+        awaited.incrementAndGet();
         try {
-            ScanProtocol.End end = task.run(() -> standIns.apply(node, task.task()));
+            ScanProtocol.End end = task.run(() -> isStraggler() ? standIns.apply(node, task.task()) : null);
             turn.queue().finished(turn.parts(), task.deliveredBytes());
             result.countTask(end);
             covered.add(end.covered());
@@ -147,6 +151,13 @@ final class Wave {
             }
             turn.queue().failed(node, turn.parts());
             failures.add(node, task.task(), failure);
+        } finally {
+            awaited.decrementAndGet();
         }
+    }
+
+    /** When many tasks are late the whole cluster is slow, and hedges would only double its work. */
+    private boolean isStraggler() {
+        return awaited.get() <= MAX_STRAGGLERS;
     }
 }

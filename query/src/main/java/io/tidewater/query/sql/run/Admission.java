@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.run;
 
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -16,7 +17,7 @@ final class Admission {
     private static final Setting<Integer> SHORT_PLACES = Setting.count(
             "query.short_concurrency",
             0,
-            "Lookups, recent-time queries and view reads that a node coordinates at once; 0 is 4 for each core, from 16 to 64");
+            "Lookups, recent-time queries and view reads that a node coordinates at once; 0 is 4 for each core, from 16 to 64, and fewer in a cluster of over 24 nodes");
     private static final Setting<Integer> LONG_PLACES = Setting.count(
             "query.long_concurrency",
             0,
@@ -37,14 +38,18 @@ final class Admission {
     private final Lanes<Ticket> lanes;
     private final LongAdder refusals;
 
-    Admission(NodeContext node) {
+    Admission(NodeContext node, Cluster cluster) {
         int shortPlaces = node.settings().get(SHORT_PLACES);
         int longPlaces = node.settings().get(LONG_PLACES);
-        lanes = new Lanes<>(new Lanes.Limits(
+        Lanes.Limits limits = new Lanes.Limits(
                 shortPlaces == 0 ? Math.clamp(node.cores() * 4L, 16, 64) : shortPlaces,
                 longPlaces == 0 ? Math.clamp(node.cores() / 2, 2, 8) : longPlaces,
                 Math.max(1, node.settings().get(QUEUE_LENGTH)),
-                node.settings().get(SHORT_MILLIS)));
+                node.settings().get(SHORT_MILLIS));
+        lanes = new Lanes<>(limits);
+        if (shortPlaces == 0) {
+            cluster.subscribe(state -> resize(limits.sharedBy(state.members().size())));
+        }
         refusals = node.metrics().counter("query_refusals_total", "Queries refused or ended because too many ran");
         node.metrics().gauge("queries_waiting", "Queries that wait for their turn", this::waitingCount);
     }
@@ -75,6 +80,10 @@ final class Admission {
             throw query.reasonOr(RunningQuery.cancelled());
         }
         query.advance(RunningQuery.State.RUNNING);
+    }
+
+    private synchronized void resize(Lanes.Limits limits) {
+        lanes.resize(limits);
     }
 
     private synchronized boolean offer(Ticket ticket, boolean isLong) {

@@ -68,7 +68,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                         otherSystemTables.stream(),
                         Stream.of(log.table(), catalogTables.tables(), catalogTables.columns()))
                 .toList());
-        selects = new Selects(node, engine, readers, names, views, systemTables);
+        selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);
         ddl = new Ddl(cluster, readers.cuts(), names, parser, views);
     }

@@ -23,12 +23,28 @@ final class Lanes<Q> {
      * @param queueLength for each lane
      * @param shortMillis how long a query may hold a short place that another is waiting for
      */
-    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis) {}
+    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis) {
+        private static final int SMALL_CLUSTER_NODES = 24;
+        private static final int MAX_SLOWNESS = 5;
+
+        /**
+         * A query keeps every node busy, so the places of all coordinators add up on each. Past a small cluster they share what
+         * it would have. A query also takes longer there, and ending one that was only held up would add to the load.
+         */
+        Limits sharedBy(int nodeCount) {
+            int nodes = Math.max(nodeCount, SMALL_CLUSTER_NODES);
+            return new Limits(
+                    Math.max(Math.min(2, shortPlaces), shortPlaces * SMALL_CLUSTER_NODES / nodes),
+                    longPlaces,
+                    queueLength,
+                    Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS));
+        }
+    }
 
     /** {@code evicted} overstayed in the short lane when too many others had done so, and must end. */
     record Decisions<Q>(List<Q> started, List<Q> evicted) {}
 
-    private final Limits limits;
+    private Limits limits;
     private final SequencedMap<Q, Long> shortSinceMillis = new LinkedHashMap<>();
     private final Set<Q> runningLong = new HashSet<>();
     private final Set<Q> overstayed = new HashSet<>();
@@ -37,6 +53,10 @@ final class Lanes<Q> {
 
     Lanes(Limits limits) {
         this.limits = limits;
+    }
+
+    void resize(Limits others) {
+        limits = others;
     }
 
     /** False if the lane's queue is full. */

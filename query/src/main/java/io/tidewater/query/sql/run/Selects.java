@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.run;
 
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
@@ -48,6 +49,7 @@ final class Selects {
 
     Selects(
             NodeContext node,
+            Cluster cluster,
             Engine engine,
             Readers readers,
             Names names,
@@ -59,7 +61,7 @@ final class Selects {
         this.views = views;
         this.systemTables = systemTables;
         this.planner = new Planner(engine);
-        this.admission = new Admission(node);
+        this.admission = new Admission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }
 
@@ -137,6 +139,7 @@ final class Selects {
 
         private void prepare() {
             admission.admit(query, isLong());
+            snapshot.renewIfOld();
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
             }

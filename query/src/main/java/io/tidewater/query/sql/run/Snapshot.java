@@ -1,5 +1,6 @@
 package io.tidewater.query.sql.run;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
@@ -17,17 +18,41 @@ import java.util.stream.Collectors;
 
 /** The one cut at which a statement reads each of its tables, with that table's views and indexes. */
 final class Snapshot {
+    private static final long FRESH_MILLIS = 1_000;
+
     private final Map<Long, Cuts.Chosen> chosen = new LinkedHashMap<>();
     private final Map<Long, Long> estimates = new HashMap<>();
     private final TableSizes sizes;
     private final long smallRows;
     private final RunningQuery query;
+    private final Readers readers;
+    private final Deadline fresh = Deadline.afterMillis(FRESH_MILLIS);
 
     /** Blocks until the cuts are chosen. A table of up to {@code smallRows} counts as small. */
     Snapshot(Collection<Long> tableIds, Readers readers, long smallRows, RunningQuery query) {
         this.sizes = new TableSizes(readers.catalog());
         this.smallRows = smallRows;
         this.query = query;
+        this.readers = readers;
+        chosen.putAll(choose(tableIds));
+    }
+
+    /**
+     * Moves to the latest cuts if the statement has waited long since it chose these. Rows of an old cut cost more to read, which
+     * would keep a backlog of queries from ever clearing. Call it before any row is read.
+     */
+    void renewIfOld() {
+        if (fresh.hasPassed() && query.request().at().isEmpty()) {
+            choose(chosen.keySet()).forEach((tableId, latest) -> {
+                // The plan was made for the first cut's schema.
+                if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()) {
+                    chosen.put(tableId, latest);
+                }
+            });
+        }
+    }
+
+    private Map<Long, Cuts.Chosen> choose(Collection<Long> tableIds) {
         QueryRequest request = query.request();
         Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
         for (long tableId : tableIds) {
@@ -37,7 +62,9 @@ final class Snapshot {
                             .get()
                             .choose(tableId, request.after(), request.at(), request.staleOk(), query.deadline()));
         }
-        choices.forEach((tableId, choice) -> chosen.put(tableId, query.await(choice)));
+        Map<Long, Cuts.Chosen> cuts = new LinkedHashMap<>();
+        choices.forEach((tableId, choice) -> cuts.put(tableId, query.await(choice)));
+        return cuts;
     }
 
     Cut cut(long tableId) {

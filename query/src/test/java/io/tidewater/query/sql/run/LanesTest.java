@@ -9,6 +9,14 @@ class LanesTest {
     private final Lanes<String> lanes = new Lanes<>(new Lanes.Limits(1, 1, 2, 1_000));
 
     @Test
+    void theCoordinatorsOfALargeClusterShareItsPlaces() {
+        Lanes.Limits own = new Lanes.Limits(16, 2, 128, 1_000);
+        assertThat(own.sharedBy(3)).isEqualTo(own);
+        assertThat(own.sharedBy(96)).isEqualTo(new Lanes.Limits(4, 2, 128, 4_000));
+        assertThat(own.sharedBy(1_000)).isEqualTo(new Lanes.Limits(2, 2, 128, 5_000));
+    }
+
+    @Test
     void longQueriesQueueInOrderAndAreThenRefusedWhileShortOnesPass() {
         assertThat(start("long 1", true, 0)).containsExactly("long 1");
         assertThat(start("long 2", true, 0)).isEmpty();
