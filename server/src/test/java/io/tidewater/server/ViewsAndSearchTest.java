@@ -155,6 +155,8 @@ class ViewsAndSearchTest {
                 "SELECT wh FROM logs WHERE @ ORDER BY score(note, 'pole') DESC, wh LIMIT 5",
                 "SELECT wh FROM logs WHERE @ ORDER BY score(note, ?), wh LIMIT 5",
                 "SELECT wh FROM logs WHERE @ AND feeder > 1 ORDER BY ts DESC, wh LIMIT 20",
+                "SELECT score(note, ?) FROM logs WHERE @ ORDER BY 1 DESC LIMIT 900",
+                "SELECT ts FROM logs WHERE @ ORDER BY ts DESC LIMIT 40 OFFSET 3",
                 "SELECT wh FROM logs WHERE @ ORDER BY ts NULLS FIRST, wh LIMIT 300");
         List<String> searches = List.of("oil", "\"oil leak\" OR pole", "oil* -pole", "oyl~1 leak", "NOT leak");
         for (int round = 0; round < searches.size(); round++) {

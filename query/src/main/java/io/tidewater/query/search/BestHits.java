@@ -51,15 +51,22 @@ final class BestHits implements Reduction {
         return bestRanks.size() < ranking.count() ? Long.MIN_VALUE : bestRanks.top();
     }
 
-    /** A hit that scores less is not wanted. */
-    double leastScore() {
-        return Double.longBitsToDouble(Math.max(0, leastRank()));
+    private boolean wants(long rank) {
+        return rank > leastRank() || bestRanks.size() < ranking.count() || (ranking.keepsTies() && rank == leastRank());
+    }
+
+    boolean wantsAll() {
+        return bestRanks.size() < ranking.count();
+    }
+
+    boolean wantsScore(double score) {
+        return wants(Double.doubleToLongBits(score));
     }
 
     boolean mayWant(Bounds bounds) {
         int fieldId = ranking.fieldId();
         return bounds.mayHaveNulls(fieldId)
-                || (ranking.descending() ? bounds.high(fieldId) : ~bounds.low(fieldId)) >= leastRank();
+                || wants(ranking.descending() ? bounds.high(fieldId) : ~bounds.low(fieldId));
     }
 
     @Override
@@ -73,15 +80,16 @@ final class BestHits implements Reduction {
         int count = filter.narrow(selected, rows, rows.length);
         ColumnVector values = selected.column(selected.indexOf(ranking.fieldId()));
         long[] ranks = new long[count];
+        int kept = 0;
         for (int index = 0; index < count; index++) {
-            if (values.isNull(rows[index])) {
-                ranks[index] = ALWAYS;
-            } else {
-                ranks[index] = rankOf(values, rows[index]);
-                bestRanks.insertWithOverflow(ranks[index]);
+            boolean isNull = values.isNull(rows[index]);
+            long rank = isNull ? ALWAYS : rankOf(values, rows[index]);
+            if (isNull || (wants(rank) && bestRanks.insertWithOverflow(rank))) {
+                rows[kept] = rows[index];
+                ranks[kept++] = rank;
             }
         }
-        held.add(new Ranked(selected, rows, ranks));
+        held.add(new Ranked(selected, rows, Arrays.copyOf(ranks, kept)));
         heldBytes += selected.sizeBytes();
         if (heldBytes > TIDY_BYTES) {
             tidy();

@@ -39,7 +39,7 @@ final class IndexFinder implements Finder {
     public Candidates find(Piece piece) {
         Split split = Split.of(piece);
         Candidates hits = split.find(query);
-        return best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best::leastScore) : hits;
+        return best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
     }
 
     @Override

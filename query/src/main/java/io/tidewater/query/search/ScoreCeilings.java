@@ -4,7 +4,6 @@ import io.tidewater.query.stage.piece.Candidates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -12,11 +11,8 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.MultiTermQuery;
 import org.jspecify.annotations.Nullable;
 
-/** Passes over the hits of one piece whose score, going by the index alone, is sure to be too low. Their texts are never read. */
+/** Passes over the hits of one piece whose score, going by the index alone, is sure to be too low. Their texts are never read. A ceiling is added up just as a score is, so rounding cannot put it below one. */
 final class ScoreCeilings implements Candidates {
-    /** Covers rounding, by which more hits could seem to score a little less. */
-    private static final double MARGIN = 1 + 1e-9;
-
     /** How often a term is in a document, or more. The documents never fall from call to call. */
     private interface Counter {
         int atMost(int document) throws IOException;
@@ -25,21 +21,20 @@ final class ScoreCeilings implements Candidates {
     private final Split split;
     private final List<Clause.Leaf> leaves;
     private final Candidates hits;
-    private final DoubleSupplier leastScore;
+    private final BestHits best;
     private Counter @Nullable [] counters;
 
-    ScoreCeilings(Split split, Search search, Candidates hits, DoubleSupplier leastScore) {
+    ScoreCeilings(Split split, Search search, Candidates hits, BestHits best) {
         this.split = split;
         this.leaves = search.sought();
         this.hits = hits;
-        this.leastScore = leastScore;
+        this.best = best;
     }
 
     @Override
     public int collect(int firstRow, int rowCount, int[] rows) {
         int count = hits.collect(firstRow, rowCount, rows);
-        double least = leastScore.getAsDouble() / MARGIN;
-        if (count == 0 || least == 0) {
+        if (count == 0 || best.wantsAll()) {
             return count;
         }
         try {
@@ -52,7 +47,7 @@ final class ScoreCeilings implements Candidates {
                 for (int leaf = 0; leaf < all.length; leaf++) {
                     ceiling += Search.scoreOf(leaves.get(leaf), all[leaf].atMost(document), length);
                 }
-                if (ceiling >= least) {
+                if (best.wantsScore(ceiling)) {
                     rows[kept++] = rows[index];
                 }
             }

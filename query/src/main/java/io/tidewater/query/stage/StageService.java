@@ -230,5 +230,6 @@ public final class StageService implements DerivedStages, AutoCloseable {
         trimming.close();
         workers.close();
         shared.saved().close();
+        shared.slabs().close();
     }
 }

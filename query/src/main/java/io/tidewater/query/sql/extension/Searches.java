@@ -36,11 +36,12 @@ public interface Searches {
             @Nullable Ranking ranking) {}
 
     /**
-     * The query wants only so many hits, in this order. Others may be left out, unless they tie with the last of those.
+     * The query wants only so many hits, in this order. Others may be left out.
      *
      * @param fieldId one of the columns: the indexed text for its score, or else a whole number, date or time
+     * @param keepsTies whether further sort keys need all that tie with the last of them
      */
-    record Ranking(int count, int fieldId, boolean descending) {}
+    record Ranking(int count, int fieldId, boolean descending, boolean keepsTies) {}
 
     /** The rows within the cut that match, each once, as the columns in order. */
     BatchStream matches(Read read, Deadline deadline);

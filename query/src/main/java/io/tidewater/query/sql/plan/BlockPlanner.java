@@ -171,7 +171,7 @@ final class BlockPlanner {
             NotPushable.unless(!keys.isEmpty() && indexed.isAllConditions());
             Column by = indexed.rankedColumn(keys.getFirst(), name -> field(indexed.source(), name));
             Read.Ranking ranking =
-                    new Read.Ranking(count, limit.offset(), by, keys.getFirst().descending());
+                    new Read.Ranking(count, limit.offset(), by, keys.getFirst().descending(), keys.size() > 1);
             return block.withBody(
                     select.withFrom(filtered(search(table, indexed, null, ranking), table, indexed.rest())));
         }

@@ -86,7 +86,7 @@ public sealed interface Read {
     }
 
     /** A search's LIMIT, OFFSET and first sort key, which for the indexed text is its score. */
-    record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending) {}
+    record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending, boolean hasMoreKeys) {}
 
     /** A view's partial rows. The conditions are on its keys. */
     record View(String input, Source.View view, List<Condition> conditions) implements Read {

@@ -241,7 +241,8 @@ final class Inputs {
         long count = rankedHits(ranking.count()) + (ranking.offset() == null ? 0 : rankedHits(ranking.offset()));
         return count < 1 || count >= MAX_RANKED_HITS
                 ? null
-                : new Searches.Ranking((int) count, ranking.by().fieldId(), ranking.descending());
+                : new Searches.Ranking(
+                        (int) count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
     }
 
     private long rankedHits(Expr count) {

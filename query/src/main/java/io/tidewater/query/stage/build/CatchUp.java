@@ -8,6 +8,7 @@ import io.tidewater.query.stage.piece.Piece;
 import io.tidewater.query.stage.piece.PieceKind;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -111,7 +112,7 @@ final class CatchUp implements Duty.Task {
                 backlog = backlog.plus(history.survey(ranges));
             }
         }
-        progress = ": %,d of %,d rows done on this node".formatted(doneRows, doneRows + backlog.rowCount());
+        progress = progress(doneRows, doneRows + backlog.rowCount());
         Set<Integer> failed = new HashSet<>();
         if (!backlog.ranges().isEmpty()) {
             build(backlog.nextStep(stepRows), failed);
@@ -129,6 +130,10 @@ final class CatchUp implements Duty.Task {
         doneRows = 0;
         progress = "";
         return failures.isEmpty() ? Duty.SLEEP : RETRY_FAILED_MILLIS;
+    }
+
+    static String progress(long doneRows, long allRows) {
+        return String.format(Locale.ROOT, ": %,d of %,d rows done on this node", doneRows, allRows);
     }
 
     private Set<Integer> duePartitions() {
@@ -179,7 +184,10 @@ final class CatchUp implements Duty.Task {
             } else {
                 int partition = step.partition(0);
                 long retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_FAILED_MILLIS);
-                failures.put(partition, new Failure(String.valueOf(e.getMessage()), retryAtNanos));
+                // Further lines quote the stage's own statement, which the user never wrote.
+                String message =
+                        String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+                failures.put(partition, new Failure(message, retryAtNanos));
                 failed.add(partition);
                 backlog = backlog.minus(backlog.ranges().onlyPartitions(other -> other == partition));
             }

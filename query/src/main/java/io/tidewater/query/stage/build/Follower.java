@@ -7,6 +7,7 @@ import io.tidewater.query.engine.Input;
 import io.tidewater.query.stage.node.Duty;
 import io.tidewater.query.stage.piece.Piece;
 import io.tidewater.query.stage.piece.PieceKind;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.table.TableDefinition;
@@ -31,6 +32,8 @@ final class Follower implements Duty.Task {
     private final CatchUp catchUp;
     private final Consumer<Piece> append;
     private int stepsForMark;
+    private long backlogRowsDone;
+    private volatile String progress = "";
 
     Follower(
             long tableId,
@@ -59,6 +62,10 @@ final class Follower implements Duty.Task {
         }
         PositionRanges wanted = state.backlog(mark, partition -> !catchUp.has(partition));
         boolean hasMore = !wanted.isEmpty() && step(wanted);
+        if (!hasMore) {
+            backlogRowsDone = 0;
+            progress = "";
+        }
         if (hasMore && (++stepsForMark < MAX_STEPS_FOR_MARK || marks.size() == 1)) {
             marks.noteProgress();
         } else {
@@ -77,8 +84,22 @@ final class Follower implements Duty.Task {
             if (!step.ranges().isEmpty()) {
                 build(step);
             }
+            if (step.hasMore()) {
+                long allRows = backlogRowsDone + rowCount(rows.batches());
+                backlogRowsDone += rowCount(step.batches());
+                progress = "Backfilling" + CatchUp.progress(backlogRowsDone, allRows);
+            }
             return step.hasMore();
         }
+    }
+
+    private static long rowCount(List<HotBatch> batches) {
+        return batches.stream().mapToLong(HotBatch::rowCount).sum();
+    }
+
+    /** How far it is with a backlog in the hot tier, or empty if there is none. Any thread may call. */
+    String reason() {
+        return progress;
     }
 
     private void build(LiveStep step) throws IOException {

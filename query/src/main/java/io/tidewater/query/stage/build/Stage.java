@@ -25,9 +25,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One view or index on this node: its state, and the duties that work on it. Any thread may call. */
 public final class Stage implements CatchUp.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
     private static final long UPKEEP_MILLIS = 500;
     /** Enough for a seal, a commit and a save. */
     private static final long HANDOVER_MILLIS = 5_000;
@@ -38,12 +41,14 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
     private static final long REFRESH_MILLIS = 1_000;
 
     private final StageId id;
+    private final String name;
     private final Marks marks = new Marks(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
     private final PieceKind kind;
     private final Neighbours parts;
     private final Runnable onAdvance;
     private final StageState state;
     private final Manifests manifests;
+    private final Follower follower;
     private final CatchUp catchUp;
     private final LongAdder catchUps;
     private final LongAdder waits;
@@ -89,12 +94,12 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         History history = new History(kind, maker, parts);
         this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
-        Follower follower = new Follower(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);
+        this.follower = new Follower(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);
         Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
         Collector collector =
                 new Collector(id, new Listing(parts.store()), state::manifest, this::commit, deleteAfterMillis);
 
-        String name = binding.stageName();
+        this.name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
         this.loading = new Duty("Loading " + name, workers, 0, this::load);
@@ -184,7 +189,7 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
         String reason = Stream.of(
                         state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.failure()).strip(),
                         following.failure(),
-                        catchUp.reason(),
+                        catchUp.reason().isEmpty() ? follower.reason() : catchUp.reason(),
                         catchingUp.failure())
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("; "));
@@ -278,6 +283,7 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
     @Override
     public void wakeCatchUp() {
         catchUps.increment();
+        LOG.info("{} goes on with some partitions apart, as their rows are not in the hot tier or have failed", name);
         catchingUp.wake();
     }
 

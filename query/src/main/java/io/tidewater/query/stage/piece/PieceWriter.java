@@ -55,7 +55,7 @@ public final class PieceWriter implements AutoCloseable {
     private final List<Piece.Block> blocks = new ArrayList<>();
     private final Map<String, Piece.Section> sections = new LinkedHashMap<>();
     private final List<ColumnBatch> inMemory = new ArrayList<>();
-    private final List<MemorySegment> taken = new ArrayList<>();
+    private final List<Slabs.Slab> taken = new ArrayList<>();
     private long slabBytesUsed = Slabs.SLAB_BYTES;
     private @Nullable Output output;
     private @Nullable Closeable attachment;
@@ -149,7 +149,7 @@ public final class PieceWriter implements AutoCloseable {
     }
 
     private Piece finishInMemory(Piece.Footer footer, Slabs from) {
-        List<MemorySegment> own = List.copyOf(taken);
+        List<Slabs.Slab> own = List.copyOf(taken);
         taken.clear();
         return Piece.inMemory(footer, inMemory, () -> from.giveBack(own));
     }
@@ -214,14 +214,14 @@ public final class PieceWriter implements AutoCloseable {
             return ColumnBatch.of(rows.bytes().toArray(ValueLayout.JAVA_BYTE));
         }
         if (slabBytesUsed + rows.sizeBytes() > Slabs.SLAB_BYTES) {
-            MemorySegment slab = slabs.take();
+            Slabs.Slab slab = slabs.take();
             if (slab == null) {
                 return null;
             }
             taken.add(slab);
             slabBytesUsed = 0;
         }
-        MemorySegment copy = taken.getLast().asSlice(slabBytesUsed, rows.sizeBytes());
+        MemorySegment copy = taken.getLast().bytes().asSlice(slabBytesUsed, rows.sizeBytes());
         slabBytesUsed += padded(rows);
         return new ColumnBatch(copy.copyFrom(rows.bytes()));
     }
