@@ -64,7 +64,7 @@ public final class LakePart implements AutoCloseable {
         this.versions = new NodeCatalog(
                 new TableStore(store), cache, tasks, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
         this.sealWriter = new SealWriter(node, parquet, uploader);
-        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks);
+        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks, sealWriter::isBehind);
         this.roles =
                 new TableRoles(new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, tasks));
         this.janitor = new Janitor(node, cluster, store, settings, tasks);

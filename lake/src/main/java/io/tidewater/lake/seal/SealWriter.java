@@ -71,6 +71,11 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
+    /** Whether the store takes this node's seals too slowly. */
+    public boolean isBehind() {
+        return turns.isNarrow();
+    }
+
     private ParquetFiles.Written encode(TableDefinition table, HotRows hot) {
         try (hot) {
             return parquet.seal(table, hot);

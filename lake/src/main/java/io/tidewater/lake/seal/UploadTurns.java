@@ -59,7 +59,8 @@ final class UploadTurns {
         return dueMillis.getLast();
     }
 
-    private boolean isNarrow() {
+    /** Whether an upload is running that is late, or follows a late one. */
+    synchronized boolean isNarrow() {
         return dueMillis.stream().anyMatch(due -> lastWasLate || clockMillis.getAsLong() > due);
     }
 }

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /** Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long. */
 public final class MergeWorker implements AutoCloseable {
@@ -57,6 +58,7 @@ public final class MergeWorker implements AutoCloseable {
     private final Uploader uploader;
     private final long targetFileBytes;
     private final Tasks tasks;
+    private final BooleanSupplier sealsBehind;
     private final Lane small;
     private final Lane large;
     private final LongAdder rows;
@@ -69,7 +71,9 @@ public final class MergeWorker implements AutoCloseable {
             ParquetFiles parquet,
             Uploader uploader,
             LakeSettings settings,
-            Tasks tasks) {
+            Tasks tasks,
+            BooleanSupplier sealsBehind) {
+        this.sealsBehind = sealsBehind;
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.parquet = parquet;
         this.uploader = uploader;
@@ -91,7 +95,8 @@ public final class MergeWorker implements AutoCloseable {
 
     private CompletableFuture<Merged> accept(Order order) {
         Lane lane = isLarge(order.job()) ? large : small;
-        if (!lane.room().tryAcquire()) {
+        // A merge would take from the backlog what little bandwidth there is.
+        if (sealsBehind.getAsBoolean() || !lane.room().tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another merge"));
         }

@@ -52,7 +52,11 @@ final class HealthMonitor {
     synchronized void failed(AttemptFailure failure) {
         lastFailure = String.valueOf(failure.getMessage());
         failedAttempts++;
-        health.failed(System.nanoTime());
+        if (failure.kind() == AttemptFailure.Kind.THROTTLED) {
+            health.throttled(System.nanoTime());
+        } else {
+            health.failed(System.nanoTime());
+        }
         publish();
         notifyAll();
     }

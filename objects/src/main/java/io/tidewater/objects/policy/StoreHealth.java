@@ -7,12 +7,16 @@ import java.util.concurrent.TimeUnit;
  * once the doubt has lasted, so a store that only throttles a share of its requests stays up. Not thread-safe.
  */
 final class StoreHealth {
-    private static final int FAILURES_WHEN_DOWN = 5;
+    /** If half of all requests are throttled, five in a row are common, so it takes this many of those. */
+    private static final int FAILURES_WHEN_DOWN = 15;
+
+    private static final int BROKEN_WEIGHT = 3;
     private static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private boolean inDoubt;
     private long doubtSinceNanos;
+    private long heardNanos;
     private int failures;
 
     void answered() {
@@ -24,11 +28,19 @@ final class StoreHealth {
         if (!inDoubt) {
             inDoubt = true;
             doubtSinceNanos = nowNanos;
+            heardNanos = nowNanos;
         }
     }
 
     void failed(long nowNanos) {
         stalled(nowNanos);
+        failures = Math.min(failures + BROKEN_WEIGHT, FAILURES_WHEN_DOWN);
+    }
+
+    /** A refusal is an answer of a kind, so the store is not silent. */
+    void throttled(long nowNanos) {
+        stalled(nowNanos);
+        heardNanos = nowNanos;
         failures = Math.min(failures + 1, FAILURES_WHEN_DOWN);
     }
 
@@ -37,6 +49,9 @@ final class StoreHealth {
     }
 
     boolean isDown(long nowNanos) {
-        return inDoubt && nowNanos - doubtSinceNanos >= (failures == FAILURES_WHEN_DOWN ? FAILING_NANOS : SILENT_NANOS);
+        return inDoubt
+                && (failures == FAILURES_WHEN_DOWN
+                        ? nowNanos - doubtSinceNanos >= FAILING_NANOS
+                        : nowNanos - heardNanos >= SILENT_NANOS);
     }
 }

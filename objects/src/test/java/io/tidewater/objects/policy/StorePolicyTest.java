@@ -43,6 +43,16 @@ class StorePolicyTest {
     }
 
     @Test
+    void aRunOfThrottledRequestsMustBeLongToCountAsAnOutage() {
+        StoreHealth health = new StoreHealth();
+        for (int second = 0; second < 15; second++) {
+            assertThat(health.isDown(second * SECOND)).isFalse();
+            health.throttled(second * SECOND);
+        }
+        assertThat(health.isDown(15 * SECOND)).isTrue();
+    }
+
+    @Test
     void windowShrinksOnceForABurstAndGrowsBack() {
         RequestWindow window = new RequestWindow(100, 0);
         IntStream.range(0, 50).forEach(_ -> window.pushedBack(0));
