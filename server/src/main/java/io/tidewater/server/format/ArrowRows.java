@@ -21,6 +21,7 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
+import org.apache.arrow.memory.ArrowBuf;
 import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.OutOfMemoryException;
 import org.apache.arrow.memory.RootAllocator;
@@ -52,6 +53,7 @@ import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.util.ValueVectorUtility;
+import org.jspecify.annotations.Nullable;
 
 /** Reads rows from an Arrow IPC stream. Columns go by name, and a value may have any Arrow type that holds it exactly. */
 final class ArrowRows {
@@ -185,6 +187,7 @@ final class ArrowRows {
     /** Arrow allocates whatever length a message claims for its header, so the claim is checked first. */
     private static final class BoundedMessages extends MessageChannelReader {
         private final PushbackInputStream body;
+        private @Nullable ArrowBuf lastBuffer;
 
         BoundedMessages(InputStream body, BufferAllocator allocator) {
             this(new PushbackInputStream(body, 8), allocator);
@@ -196,7 +199,7 @@ final class ArrowRows {
         }
 
         @Override
-        public MessageResult readNext() throws IOException {
+        public @Nullable MessageResult readNext() throws IOException {
             byte[] prefix = body.readNBytes(8);
             if (prefix.length > 0) {
                 ByteBuffer words = ByteBuffer.wrap(prefix).order(ByteOrder.LITTLE_ENDIAN);
@@ -207,7 +210,18 @@ final class ArrowRows {
                 }
                 body.unread(prefix);
             }
-            return super.readNext();
+            MessageResult message = super.readNext();
+            lastBuffer = message == null ? lastBuffer : message.getBodyBuffer();
+            return message;
+        }
+
+        /** The reader has let go of all that it knows by now. It forgets a buffer whose message it could not take apart. */
+        @Override
+        public void close() throws IOException {
+            if (lastBuffer != null && lastBuffer.refCnt() > 0) {
+                lastBuffer.getReferenceManager().release(lastBuffer.refCnt());
+            }
+            super.close();
         }
     }
 }

@@ -29,9 +29,11 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +213,10 @@ class RowFormatTest {
                         RowFormat.ARROW.read(new ByteArrayInputStream(bytes), NUMBER_AND_TEXT), NUMBER_AND_TEXT);
             } catch (TidewaterException e) {
                 assertThat(e.code()).isIn(ErrorCode.INVALID_REQUEST, ErrorCode.INVALID_ROW, ErrorCode.TOO_LARGE);
+                assertThat(Stream.iterate((Throwable) e, Objects::nonNull, Throwable::getCause))
+                        .as("the allocator's report of a leak")
+                        .allMatch(cause -> cause.getSuppressed().length == 0
+                                && !cause.toString().contains("leaked"));
                 refused++;
             }
         }
