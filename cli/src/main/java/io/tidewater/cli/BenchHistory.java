@@ -13,6 +13,6 @@ final class BenchHistory extends HistoryCommand {
 
     @Override
     protected Target target() {
-        return Bench.targetOf(cluster.api(0), null);
+        return cluster.target();
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import io.tidewater.bench.Target;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LocalCluster;
@@ -65,6 +66,30 @@ final class ClusterOptions {
         String given = keyFile == null ? key : read(keyFile);
         return local().map(cluster -> apiOf(cluster, given, timeoutMillis))
                 .orElseGet(() -> new Api(urls.stream().map(this::parse).toList(), given, caFile, timeoutMillis));
+    }
+
+    /** The same cluster, for commands that use the Java client. */
+    Target target() {
+        return targetOf(
+                api(0),
+                local().filter(local -> local.plan().hasOwnStore())
+                        .map(local -> local.urlOf(LocalCluster.STORE))
+                        .orElse(null));
+    }
+
+    static Target targetOf(Api api, @Nullable URI storeUrl) {
+        List<String> addresses = api.nodes().stream()
+                .map(node -> api.healthOf(node).body().path("native").asText())
+                .filter(address -> !address.isEmpty())
+                .toList();
+        if (addresses.isEmpty()) {
+            throw new UnreachableException("No node answers at %s: %s"
+                    .formatted(
+                            api.nodes(),
+                            api.healthOf(api.nodes().getFirst()).waitingFor().orElse("no address")));
+        }
+        boolean usesTls = api.nodes().getFirst().getScheme().equals("https");
+        return new Target(addresses, api.key(), usesTls, api.caFile(), storeUrl);
     }
 
     /** It asks only nodes that are running, since another cluster may have taken a stopped node's port. */

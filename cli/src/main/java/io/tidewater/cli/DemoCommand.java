@@ -55,7 +55,8 @@ final class DemoCommand extends Subcommand {
             cluster.up(Deadline.afterMillis(START_MILLIS), err()::println);
             ClusterReport.printProcesses(cluster, out());
             out().println();
-            var target = Bench.targetOf(ClusterOptions.apiOf(cluster, null, 0), cluster.urlOf(LocalCluster.STORE));
+            var target =
+                    ClusterOptions.targetOf(ClusterOptions.apiOf(cluster, null, 0), cluster.urlOf(LocalCluster.STORE));
             failed = new Demo(target, out()).run() != 0;
         } catch (RuntimeException e) {
             failed = true;

@@ -88,7 +88,7 @@ final class LoadCommand extends Subcommand {
                 .ifPresent(given::add);
         choose("--decimal", decimal, Map.of("point", Convention.POINT, "comma", Convention.COMMA))
                 .ifPresent(given::add);
-        Target target = Bench.targetOf(cluster.api(0), null);
+        Target target = cluster.target();
         try (TidewaterClient client = target.newClient().build()) {
             new Loader(
                             client,

@@ -25,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,7 @@ final class Bucket implements Closeable {
         Path path = incoming.resolve(UUID.randomUUID().toString());
         try (FileChannel file = FileChannel.open(path, CREATE_NEW, WRITE)) {
             OutputStream out = synced ? new SteadyOutput(file) : Channels.newOutputStream(file);
-            MessageDigest md5 = Digests.named("MD5");
+            MessageDigest md5 = DigestUtils.getDigest("MD5");
             content.transferTo(etag == null ? new DigestOutputStream(out, md5) : out);
             ObjectFile object = new ObjectFile(
                     key,
@@ -208,7 +209,7 @@ final class Bucket implements Closeable {
     }
 
     private Path pathOf(String key) {
-        return objects.resolve(Digests.sha256Hex(key));
+        return objects.resolve(DigestUtils.sha256Hex(key));
     }
 
     private Object lockOf(String key) {

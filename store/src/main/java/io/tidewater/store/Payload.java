@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** A request's body, plain or {@code aws-chunked}, checked against the signatures and checksums that came with it. */
 final class Payload {
@@ -22,11 +23,11 @@ final class Payload {
     private static final int MAX_DOCUMENT_BYTES = 4 << 20;
     private static final String TRAILER_SIGNATURE = "x-amz-trailer-signature";
     private static final Map<String, Supplier<MessageDigest>> CHECKSUMS = Map.of(
-            "content-md5", () -> Digests.named("MD5"),
+            "content-md5", () -> DigestUtils.getDigest("MD5"),
             "x-amz-checksum-crc32", () -> Digests.of(new CRC32()),
             "x-amz-checksum-crc32c", () -> Digests.of(new CRC32C()),
-            "x-amz-checksum-sha1", () -> Digests.named("SHA-1"),
-            "x-amz-checksum-sha256", () -> Digests.named("SHA-256"));
+            "x-amz-checksum-sha1", () -> DigestUtils.getDigest("SHA-1"),
+            "x-amz-checksum-sha256", () -> DigestUtils.getDigest("SHA-256"));
 
     private final Request request;
     private final Signature signature;
@@ -73,7 +74,7 @@ final class Payload {
             decodeChunks(out, limitBytes, !protection.contains("UNSIGNED"));
             return;
         }
-        MessageDigest hash = Digests.named("SHA-256");
+        MessageDigest hash = DigestUtils.getDigest("SHA-256");
         boolean signed = !protection.equals("UNSIGNED-PAYLOAD");
         Streams.copy(in, signed ? new DigestOutputStream(out, hash) : out, limitBytes);
         if (in.read() >= 0) {
@@ -85,7 +86,7 @@ final class Payload {
     }
 
     private void decodeChunks(OutputStream out, long limitBytes, boolean signed) throws IOException {
-        MessageDigest hash = Digests.named("SHA-256");
+        MessageDigest hash = DigestUtils.getDigest("SHA-256");
         OutputStream target = signed ? new DigestOutputStream(out, hash) : out;
         long totalBytes = 0;
         long chunkBytes;

@@ -9,11 +9,12 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** A request's verified AWS Signature Version 4, from which the signatures of its chunks follow one by one. */
 final class Signature {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
-    private static final String HASH_OF_NOTHING = Digests.sha256Hex("");
+    private static final String HASH_OF_NOTHING = DigestUtils.sha256Hex("");
     private static final Pattern AUTHORIZATION = Pattern.compile(ALGORITHM
             + " Credential=([^/]+)/(\\d{8}/[^/]*/s3/aws4_request), ?SignedHeaders=([^,]+), ?Signature=([0-9a-f]{64})");
 
@@ -44,7 +45,7 @@ final class Signature {
         }
         Signature signature = new Signature(secretKey, time, fields.group(2), payloadHash);
         String canonical = canonicalForm(request, fields.group(3), payloadHash);
-        signature.require("", Digests.sha256Hex(canonical), fields.group(4));
+        signature.require("", DigestUtils.sha256Hex(canonical), fields.group(4));
         return signature;
     }
 
@@ -58,7 +59,7 @@ final class Signature {
     }
 
     void verifyTrailer(String trailerLines, String claimed) {
-        require("-TRAILER", previous + "\n" + Digests.sha256Hex(trailerLines), claimed);
+        require("-TRAILER", previous + "\n" + DigestUtils.sha256Hex(trailerLines), claimed);
     }
 
     private void require(String kind, String subject, String claimed) {

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.w3c.dom.Element;
 
 /** Multipart uploads in progress. They do not survive a restart, and abandoned ones are dropped. */
@@ -64,7 +65,7 @@ final class Uploads {
         synchronized (upload) {
             find(id, key);
             List<Staged> parts = listedParts(upload, document);
-            MessageDigest md5 = Digests.named("MD5");
+            MessageDigest md5 = DigestUtils.getDigest("MD5");
             parts.forEach(part ->
                     md5.update(HexFormat.of().parseHex(part.object().etag().replace("\"", ""))));
             String etag = "\"%s-%d\"".formatted(Digests.hex(md5.digest()), parts.size());

@@ -1,7 +1,5 @@
 package io.tidewater.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tidewater.client.Producer;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
@@ -12,14 +10,12 @@ import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
@@ -163,15 +160,10 @@ public final class Loader {
     }
 
     static String producerId(Path file) throws IOException {
-        try (DigestInputStream content =
-                new DigestInputStream(Records.bytesOf(file), MessageDigest.getInstance("SHA-256"))) {
-            content.getMessageDigest()
-                    .update((file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/").getBytes(UTF_8));
-            content.transferTo(OutputStream.nullOutputStream());
-            return "load-1-"
-                    + HexFormat.of().formatHex(content.getMessageDigest().digest(), 0, 16);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("Every JDK has SHA-256", e);
+        MessageDigest digest = DigestUtils.getSha256Digest();
+        DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
+        try (InputStream content = Records.bytesOf(file)) {
+            return "load-1-" + HexFormat.of().formatHex(DigestUtils.digest(digest, content), 0, 16);
         }
     }
 }

@@ -9,11 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * The files of a local cluster. Only a process's own folder holds its state, so that folder can be emptied alone.
@@ -100,11 +99,7 @@ record ClusterFolder(Path root) {
 
     static void deleteTree(Path top) throws IOException {
         if (Files.exists(top)) {
-            try (Stream<Path> tree = Files.walk(top)) {
-                for (Path path : tree.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
-            }
+            PathUtils.deleteDirectory(top);
         }
     }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Hello;
-import io.tidewater.server.postgres.Keys;
 import io.tidewater.spi.node.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import java.security.MessageDigest;

@@ -2,10 +2,9 @@ package io.tidewater.server.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.server.postgres.Keys;
 import io.tidewater.spi.sql.Access;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /**
  * What proves a key and cannot stand in for it. A key has 256 random bits, so a fast hash and a shared salt give
@@ -20,7 +19,7 @@ public record KeyHashes(byte[] sha256, byte[] storedKey, byte[] serverKey) {
 
     static KeyHashes of(String key) {
         Keys.Verifier scram = Keys.Verifier.of(key, SALT.getBytes(UTF_8), Access.ALL);
-        return new KeyHashes(digest(key.getBytes(UTF_8)), scram.storedKey(), scram.serverKey());
+        return new KeyHashes(DigestUtils.sha256(key), scram.storedKey(), scram.serverKey());
     }
 
     Keys.Verifier verifierFor(Access access) {
@@ -28,14 +27,6 @@ public record KeyHashes(byte[] sha256, byte[] storedKey, byte[] serverKey) {
     }
 
     boolean proves(String key) {
-        return MessageDigest.isEqual(sha256, digest(key.getBytes(UTF_8)));
-    }
-
-    private static byte[] digest(byte[] bytes) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(bytes);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        return MessageDigest.isEqual(sha256, DigestUtils.sha256(key));
     }
 }

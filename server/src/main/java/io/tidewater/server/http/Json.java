@@ -33,7 +33,7 @@ public final class Json {
         return (body + "\n").getBytes(UTF_8);
     }
 
-    static ObjectNode ack(WriteAck ack) {
+    public static ObjectNode ack(WriteAck ack) {
         return object().put("level", ack.level().label())
                 .put("token", ack.token().toString())
                 .put("partition", ack.partition())

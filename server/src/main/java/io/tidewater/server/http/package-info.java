@@ -1,2 +1,2 @@
-/** The HTTP interface. */
+/** HTTP connections, routing, arguments and errors. */
 package io.tidewater.server.http;

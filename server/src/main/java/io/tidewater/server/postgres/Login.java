@@ -2,6 +2,7 @@ package io.tidewater.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.server.auth.Keys;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.MessageReader;
 import io.tidewater.server.postgres.wire.MessageWriter;

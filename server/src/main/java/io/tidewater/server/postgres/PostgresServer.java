@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres;
 
+import io.tidewater.server.auth.Keys;
 import io.tidewater.server.postgres.session.Session;
 import io.tidewater.server.postgres.wire.Allowance;
 import io.tidewater.server.postgres.wire.Message;

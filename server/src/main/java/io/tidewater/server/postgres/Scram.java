@@ -2,27 +2,21 @@ package io.tidewater.server.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.server.auth.Keys;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
-import io.tidewater.spi.sql.Access;
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
-import java.text.Normalizer;
 import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** The server's side of one SCRAM-SHA-256 exchange (RFC 5802 and 7677), without channel binding. */
 final class Scram {
     static final String MECHANISM = "SCRAM-SHA-256";
 
-    private static final int ITERATIONS = 4_096;
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern CLIENT_FIRST = Pattern.compile("(?s)([ny],,)(n=[^,]*,r=([!-+\\--~]+)(?:,.*)?)");
     private static final Pattern CLIENT_FINAL = Pattern.compile("(?s)(c=([^,]*),r=([^,]*).*),p=([A-Za-z0-9+/]{43}=)");
@@ -43,19 +37,7 @@ final class Scram {
         header = parts.group(1);
         clientFirstBare = parts.group(2);
         nonce = parts.group(3) + base64(randomBytes());
-        serverFirst = "r=%s,s=%s,i=%d".formatted(nonce, base64(salt), ITERATIONS);
-    }
-
-    static Keys.Verifier verifier(String key, byte[] salt, Access access) {
-        char[] password = Normalizer.normalize(key, Normalizer.Form.NFKC).toCharArray();
-        try {
-            byte[] salted = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-                    .generateSecret(new PBEKeySpec(password, salt, ITERATIONS, 256))
-                    .getEncoded();
-            return new Keys.Verifier(sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key"), access);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
+        serverFirst = "r=%s,s=%s,i=%d".formatted(nonce, base64(salt), Keys.ITERATIONS);
     }
 
     static byte[] randomBytes() {
@@ -79,33 +61,15 @@ final class Scram {
         String exchange = clientFirstBare + "," + serverFirst + "," + parts.group(1);
         byte[] proof = Base64.getDecoder().decode(parts.group(4));
         for (Keys.Verifier verifier : verifiers) {
-            byte[] clientKey = hmac(verifier.storedKey(), exchange);
+            byte[] clientKey = Keys.hmac(verifier.storedKey(), exchange);
             for (int index = 0; index < clientKey.length; index++) {
                 clientKey[index] ^= proof[index];
             }
-            if (MessageDigest.isEqual(sha256(clientKey), verifier.storedKey())) {
-                return new Proved(verifier, "v=" + base64(hmac(verifier.serverKey(), exchange)));
+            if (MessageDigest.isEqual(DigestUtils.sha256(clientKey), verifier.storedKey())) {
+                return new Proved(verifier, "v=" + base64(Keys.hmac(verifier.serverKey(), exchange)));
             }
         }
         throw SqlState.INVALID_PASSWORD.error("The password is not a valid API key");
-    }
-
-    private static byte[] hmac(byte[] key, String text) {
-        try {
-            Mac mac = Mac.getInstance("HmacSHA256");
-            mac.init(new SecretKeySpec(key, "HmacSHA256"));
-            return mac.doFinal(text.getBytes(UTF_8));
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static byte[] sha256(byte[] bytes) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(bytes);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     private static String base64(byte[] bytes) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.server.auth.Keys;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.testing.LoopbackNode;

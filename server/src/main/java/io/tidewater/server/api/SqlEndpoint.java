@@ -1,4 +1,4 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -11,6 +11,10 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.server.format.RowFormat;
 import io.tidewater.server.format.TextValues;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;

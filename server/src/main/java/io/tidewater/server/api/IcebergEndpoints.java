@@ -1,4 +1,4 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +8,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.LakePart;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;

@@ -1,4 +1,4 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +16,10 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowFormat;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.stage.Stages;
 import io.tidewater.spi.cluster.TablePlacement;

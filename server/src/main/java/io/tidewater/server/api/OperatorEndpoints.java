@@ -1,4 +1,4 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,6 +7,10 @@ import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.observe.PrometheusText;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Metrics;

@@ -1,4 +1,4 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -8,6 +8,10 @@ import io.tidewater.server.auth.ApiKey;
 import io.tidewater.server.auth.Gatekeeper;
 import io.tidewater.server.auth.Grants;
 import io.tidewater.server.auth.KeyRing;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;

@@ -1,29 +1,24 @@
-package io.tidewater.server.http;
+package io.tidewater.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.Watermarks;
-import io.tidewater.server.format.JsonResult;
+import io.tidewater.server.http.Arguments;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.HttpRoutes;
+import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.stage.Stages;
 import io.tidewater.server.stage.TableProgress;
 import io.tidewater.server.stage.TokenProgress;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** Watermarks, their stream of changes, and waits. */
 public final class StageEndpoints {
@@ -78,7 +73,7 @@ public final class StageEndpoints {
                 .join()
                 .toWatermarks();
         Exchange.Answer answer = exchange.stream("application/json");
-        write(answer, watermarks, null);
+        WatermarkJson.write(answer, watermarks, null);
         answer.end();
     }
 
@@ -103,7 +98,7 @@ public final class StageEndpoints {
                         .progress(tableId, Deadline.afterMillis(HEARTBEAT_MILLIS))
                         .join();
                 Watermarks now = progress.toWatermarks();
-                sendEvent(answer, now, sent);
+                WatermarkJson.sendEvent(answer, now, sent);
                 sent = now;
                 CompletableFuture<Void> pause = new CompletableFuture<Void>()
                         .completeOnTimeout(
@@ -118,82 +113,6 @@ public final class StageEndpoints {
             answer.end();
         } finally {
             streams.release();
-        }
-    }
-
-    private static void sendEvent(Exchange.Answer answer, Watermarks now, @Nullable Watermarks sent)
-            throws IOException {
-        boolean whole =
-                sent == null || !sent.stages().keySet().equals(now.stages().keySet());
-        if (whole
-                || now.stages().entrySet().stream()
-                        .anyMatch(stage -> hasChanged(
-                                stage.getValue(), requireNonNull(sent).stages().get(stage.getKey())))) {
-            answer.write("event: %s\ndata: "
-                    .formatted(whole ? "watermarks" : "changes")
-                    .getBytes(UTF_8));
-            write(answer, now, whole ? null : sent);
-        } else {
-            answer.write(":\n".getBytes(UTF_8));
-        }
-        answer.write('\n');
-        answer.push();
-    }
-
-    private static boolean hasChanged(Watermarks.Stage now, Watermarks.@Nullable Stage before) {
-        return before == null
-                || !Arrays.equals(now.positions(), before.positions())
-                || !now.behind().equals(before.behind());
-    }
-
-    private static void write(OutputStream out, Watermarks watermarks, @Nullable Watermarks since) throws IOException {
-        JsonGenerator json = Json.MAPPER.createGenerator(out);
-        json.writeStartObject();
-        json.writeObjectFieldStart("stages");
-        for (Map.Entry<String, Watermarks.Stage> entry : watermarks.stages().entrySet()) {
-            Watermarks.Stage before = since == null ? null : since.stages().get(entry.getKey());
-            if (hasChanged(entry.getValue(), before)) {
-                json.writeObjectFieldStart(entry.getKey());
-                writeStage(json, entry.getValue(), before);
-                json.writeEndObject();
-            }
-        }
-        json.writeEndObject();
-        json.writeEndObject();
-        json.writeRaw('\n');
-        json.flush();
-    }
-
-    private static void writeStage(JsonGenerator json, Watermarks.Stage stage, Watermarks.@Nullable Stage before)
-            throws IOException {
-        json.writeStringField(
-                "token", stage.token() == null ? null : stage.token().toString());
-        json.writeFieldName("positions");
-        if (before == null) {
-            json.writeStartArray();
-            for (long position : stage.positions()) {
-                writePosition(json, position);
-            }
-            json.writeEndArray();
-        } else {
-            json.writeStartObject();
-            for (int partition = 0; partition < stage.positions().length; partition++) {
-                if (stage.positions()[partition] != before.positions()[partition]) {
-                    json.writeFieldId(partition);
-                    writePosition(json, stage.positions()[partition]);
-                }
-            }
-            json.writeEndObject();
-        }
-        json.writeFieldName("behind");
-        JsonResult.writeLaggards(json, stage.behind());
-    }
-
-    private static void writePosition(JsonGenerator json, long position) throws IOException {
-        if (position == Watermarks.UNPROVEN) {
-            json.writeNull();
-        } else {
-            json.writeNumber(position);
         }
     }
 

@@ -1,0 +1,2 @@
+/** The endpoints of the HTTP interface. */
+package io.tidewater.server.api;
