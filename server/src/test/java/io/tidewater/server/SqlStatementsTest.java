@@ -47,6 +47,24 @@ class SqlStatementsTest {
     }
 
     @Test
+    void plainStatementsAreRightWhenTheirRowsAreManyOrTheirSumsHuge() {
+        rows("CREATE TABLE plain (k INTEGER, ts TIMESTAMP, n INTEGER, w DECIMAL(38,0)) WITH (key = 'k', time = 'ts')");
+        rows("INSERT INTO plain SELECT 1, TIMESTAMP '2026-01-01', range, 1 FROM range(90000)");
+        rows("INSERT INTO plain SELECT 2, TIMESTAMP '2026-01-01', range, repeat('9', 37)::DECIMAL(38,0) FROM range(3)");
+        String totals = "SELECT count(*), sum(n), sum(w) FROM plain WHERE k = $1 AND ts >= '2026-01-01'";
+
+        assertThat(rows("EXPLAIN " + totals, 1)).contains("finishes without DuckDB");
+        assertThat(rows(totals, 1)).isEqualTo("[[90000, 4049955000, 90000]]");
+        assertThat(rows(totals, 2)).isEqualTo("[[3, 3, 2%s7]]".formatted("9".repeat(36)));
+        assertThat(rows("SELECT k FROM plain WHERE k = 1 LIMIT 2 OFFSET 89999")).isEqualTo("[[1]]");
+        assertThat(rows("SELECT n FROM plain WHERE k = 1 ORDER BY n DESC"))
+                .isEqualTo(IntStream.range(0, 90_000)
+                        .mapToObj(n -> List.of(89_999 - n))
+                        .toList()
+                        .toString());
+    }
+
+    @Test
     void everyTypeSurvivesAnInsertOfLiteralsParametersAndASelect() {
         rows("CREATE TABLE typed (a BOOL, b INT, c INT8, d FLOAT4, e DOUBLE PRECISION, f NUMERIC(20, 2), g DATE,"
                 + " h TIMESTAMP, i TIMESTAMP WITH TIME ZONE, j VARCHAR(3), k BYTEA, l UUID);");

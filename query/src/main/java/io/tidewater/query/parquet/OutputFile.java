@@ -46,12 +46,6 @@ final class OutputFile {
     /** Names a column that the table no longer has, before its field ID. */
     static final String DROPPED_PREFIX = "_tidewater_dropped_";
 
-    /**
-     * A larger file will stay, so it goes to the disk a row group at a time. Left to the kernel, gigabytes of such files would go
-     * at once, and the log's syncs would wait behind them. Smaller ones are mostly merged and deleted before they are written.
-     */
-    private static final long MAX_UNSYNCED_BYTES = 40 << 20;
-
     private static final int MIN_PAGE_SPANS = 4;
 
     private final Path path;
@@ -83,8 +77,8 @@ final class OutputFile {
         return sizeBytes;
     }
 
-    /** @param encoded holds the chunks */
-    void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded) throws IOException {
+    /** {@code encoded} holds the chunks. */
+    void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded, boolean synced) throws IOException {
         int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
@@ -99,7 +93,7 @@ final class OutputFile {
                 out.write(encoded, chunk.start(), chunk.length());
                 sizeBytes += chunk.length();
             }
-            if (sizeBytes > MAX_UNSYNCED_BYTES) {
+            if (synced) {
                 file.force(false);
             }
         }

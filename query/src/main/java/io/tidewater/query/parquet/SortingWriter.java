@@ -61,6 +61,8 @@ final class SortingWriter implements AutoCloseable {
     private final List<Written> written = new ArrayList<>();
     private final List<Path> unclaimed = new ArrayList<>();
 
+    private boolean synced;
+
     /** @param fields those that the rows have */
     SortingWriter(TableDefinition table, BitSet fields, Merge how, Supplier<Path> newPath, Workspace space) {
         this.columns = columnsOf(table, fields);
@@ -87,6 +89,11 @@ final class SortingWriter implements AutoCloseable {
                 .forEach(column -> columns.computeIfAbsent(
                         column.fieldId(), id -> new Column(id, OutputFile.DROPPED_PREFIX + id, column.type(), true)));
         return List.copyOf(columns.values());
+    }
+
+    /** From now on, each row group goes to the disk as it is written. */
+    void syncAsWritten() {
+        synced = true;
     }
 
     void add(Slice slice) throws IOException {
@@ -211,7 +218,7 @@ final class SortingWriter implements AutoCloseable {
             file = new OutputFile(unclaimed.getLast(), columns, indexedFields);
             openByDay.put(group.day(), file);
         }
-        file.addRowGroup(group.to() - group.from(), group.chunks(), space.encoded.array);
+        file.addRowGroup(group.to() - group.from(), group.chunks(), space.encoded.array, synced);
         if (file.sizeBytes() >= how.targetFileBytes()) {
             finish(group.day());
         }

@@ -28,6 +28,12 @@ public final class TableFiles implements ParquetFiles {
     private static final int MAX_SLICE_ROWS = 1 << 21;
     private static final int MAX_IDLE_SPACES = 4;
 
+    /**
+     * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
+     * would wait behind them. Other files are mostly merged and deleted before the kernel has written them.
+     */
+    private static final long MAX_UNSYNCED_BYTES = 32 << 20;
+
     private final Supplier<Path> newPath;
     private final Slice.Limit limit;
 
@@ -117,6 +123,10 @@ public final class TableFiles implements ParquetFiles {
         SortingWriter.Workspace space = kept == null ? new SortingWriter.Workspace() : kept;
         List<Written> written;
         try (SortingWriter writer = new SortingWriter(table, fields, how, newPath, space)) {
+            if (!how.equals(ONE_FILE)
+                    && slices.stream().mapToLong(Slice::sizeBytes).sum() > MAX_UNSYNCED_BYTES) {
+                writer.syncAsWritten();
+            }
             for (Slice slice : slices) {
                 writer.add(slice);
             }
