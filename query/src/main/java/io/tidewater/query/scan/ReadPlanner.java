@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadPlanner {
     private static final long MAX_TASK_BYTES = 1L << 30;
 
-    /** For each core. A task costs a few milliseconds, and this much takes ten times as long to read. */
+    /** A task costs a few milliseconds, and one core takes ten times as long to read this much. */
     private static final long MIN_TASK_BYTES = 8 << 20;
 
     /** About one row group. */
@@ -187,9 +187,9 @@ final class ReadPlanner {
     }
 
     /** A task leases its files all at once, so they must be a small part of a cache. */
-    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes, int cores) {
+    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes) {
         long mostBytes = Math.min(MAX_TASK_BYTES, cacheBytes / 8);
-        long leastBytes = use == FileQueue.Use.STREAM ? MIN_STREAMED_BYTES : MIN_TASK_BYTES * cores;
+        long leastBytes = use == FileQueue.Use.STREAM ? MIN_STREAMED_BYTES : MIN_TASK_BYTES;
         return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes));
     }
 

@@ -290,8 +290,7 @@ final class Scan {
         String self = tools.node().nodeId();
         Map<String, Member> members = tools.cluster().state().members();
         FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
-        FileQueue.Sizes sizes = ReadPlanner.taskSizes(
-                use, tools.cache().capacityBytes(), tools.node().cores());
+        FileQueue.Sizes sizes = ReadPlanner.taskSizes(use, tools.cache().capacityBytes());
         if (local || parts.isEmpty()) {
             return new FileQueue(Map.of(self, parts), use, sizes);
         }
