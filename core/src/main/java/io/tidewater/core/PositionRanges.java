@@ -38,6 +38,11 @@ public final class PositionRanges {
         return builder.build();
     }
 
+    /** All of each partition, up to its position. */
+    public static PositionRanges upTo(long[] positions) {
+        return between(new long[positions.length], positions);
+    }
+
     @JsonValue
     private long[] triples() {
         return triples;

@@ -2,10 +2,11 @@ package io.tidewater.query;
 
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.EnginePart;
-import io.tidewater.query.scan.LaggingCatalog;
-import io.tidewater.query.scan.RepeatedRollups;
-import io.tidewater.query.scan.ScanService;
 import io.tidewater.query.scan.Scans;
+import io.tidewater.query.scan.coordinator.LaggingCatalog;
+import io.tidewater.query.scan.coordinator.RepeatedRollups;
+import io.tidewater.query.scan.coordinator.ScanService;
+import io.tidewater.query.scan.worker.Worker;
 import io.tidewater.query.sql.plan.Confinement;
 import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.run.Coordinator;
@@ -58,13 +59,9 @@ public final class QueryPart implements AutoCloseable {
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
         Confinement.prepare(engine);
-        ScanService scans = new ScanService(
-                node,
-                engine,
-                cluster,
-                hotTier,
-                LaggingCatalog.of(catalog, node.settings().get(LaggingCatalog.LAG)),
-                cache);
+        Catalog forScans = LaggingCatalog.of(catalog, node.settings().get(LaggingCatalog.LAG));
+        Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
+        ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
         Scans remembering = new RepeatedRollups(scans, cluster, node.memoryBytes() / 512);

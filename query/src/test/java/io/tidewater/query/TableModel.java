@@ -161,7 +161,7 @@ final class TableModel {
 
     /** The truth: these columns of every row within the cut. */
     Input rowsAt(Cut cut, PositionRanges only, List<Column> columns) {
-        PositionRanges all = PositionRanges.between(new long[cut.partitionCount()], cut.positions());
+        PositionRanges all = PositionRanges.upTo(cut.positions());
         Input.Floor floor = Input.Floor.of(definition.timeColumn().orElse(null), cut.retentionFloorMicros());
         return new Input.TableRows(columns, slices(only == null ? all : all.intersect(only)), List.of(), floor);
     }

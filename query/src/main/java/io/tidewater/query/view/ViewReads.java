@@ -95,8 +95,7 @@ public final class ViewReads implements Views {
                         layout.stored().partialSql(RawRows.INPUT),
                         key.column().name(),
                         key.column().type());
-        PositionRanges covered = PositionRanges.between(new long[cut.partitionCount()], cut.positions())
-                .minus(uncovered);
+        PositionRanges covered = PositionRanges.upTo(cut.positions()).minus(uncovered);
         Statement statement = new Statement(sql, List.of(cut.retentionFloorMicros()), Map.of());
         RawRows.Work work = new RawRows.Work(statement, layout.stored().tableColumns(), filters);
         return covered.isEmpty() ? null : raw.compute(work, cut, covered, deadline);

@@ -1,9 +1,9 @@
 package io.tidewater.query.sql.run;
 
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidewater.query.sql.run;
 
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
@@ -18,6 +17,7 @@ import io.tidewater.query.sql.plan.ViewCompiler;
 import io.tidewater.query.sql.run.Names.Entry;
 import io.tidewater.query.sql.statement.Command.ObjectKind;
 import io.tidewater.query.sql.statement.CommandParser;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.sql.Access;

@@ -1,7 +1,7 @@
 package io.tidewater.query.sql.run;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;

@@ -208,7 +208,7 @@ final class PieceCursor implements AutoCloseable {
         long[] cut = plan.cut();
         PositionRanges only = cut == null || piece.ranges().liesWithin(cut)
                 ? null
-                : piece.ranges().intersect(PositionRanges.between(new long[cut.length], cut));
+                : piece.ranges().intersect(PositionRanges.upTo(cut));
         if (only == null || (divisible && !only.isEmpty())) {
             scan = new PieceScan(piece, savedDone == 0 ? share.firstBlock() : 0, only, picker, finder);
         } else {

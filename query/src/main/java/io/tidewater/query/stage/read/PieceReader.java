@@ -82,7 +82,7 @@ public final class PieceReader {
 
     /** Leaves the whole cut to {@code rest}. */
     public static BatchStream withoutPieces(Cut cut, List<ResultColumn> columns, Rest rest) {
-        PositionRanges everything = PositionRanges.between(new long[cut.partitionCount()], cut.positions());
+        PositionRanges everything = PositionRanges.upTo(cut.positions());
         return new Concatenation(columns).add(() -> rest.open(everything));
     }
 

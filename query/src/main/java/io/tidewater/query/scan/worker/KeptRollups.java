@@ -1,0 +1,102 @@
+package io.tidewater.query.scan.worker;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.query.filter.RowFilter;
+import io.tidewater.query.rollup.Rollup;
+import io.tidewater.query.scan.task.Job;
+import io.tidewater.query.scan.task.RollupQuestion;
+import io.tidewater.query.scan.task.RollupQuestion.Answer;
+import io.tidewater.query.scan.task.RollupQuestion.Shape;
+import io.tidewater.query.scan.task.ScanProtocol.StoredFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A worker's small rollups of files or their parts, and of the hot ranges that each task had to read. Every cut that was asked for lies
+ * between two such pieces, so they serve any coordinator's next query. Any thread may call.
+ */
+final class KeptRollups {
+    private static final int MAX_HOT_PIECES = 32;
+
+    private record InFile(Shape shape, StoredFile file) {}
+
+    private final Cache<InFile, Answer> ofFiles;
+
+    /** The newest come first. Those of tasks that ran at once may overlap. */
+    private final Cache<Shape, List<Answer>> ofHotTier;
+
+    KeptRollups(long maxBytes) {
+        ofFiles = RollupQuestion.newCache(maxBytes / 2, Duration.ofMinutes(5), Answer::weightBytes);
+        ofHotTier = RollupQuestion.newCache(
+                maxBytes / 2,
+                Duration.ofSeconds(5),
+                pieces -> pieces.stream().mapToInt(Answer::weightBytes).sum());
+    }
+
+    Use useFor(Job job, Rollup rollup, Consumer<ColumnBatch> out) {
+        return new Use(RollupQuestion.of(job, rollup), out);
+    }
+
+    /** One task's use of what is kept. */
+    final class Use {
+        private final RollupQuestion question;
+        private final Consumer<ColumnBatch> out;
+
+        private Use(RollupQuestion question, Consumer<ColumnBatch> out) {
+            this.question = question;
+            this.out = out;
+        }
+
+        /** Sends the rollup of a part of {@code wanted}, perhaps an empty one, and returns the rest. */
+        PositionRanges sendHot(PositionRanges wanted) {
+            PositionRanges rest = wanted;
+            for (Answer piece :
+                    Objects.requireNonNullElse(ofHotTier.getIfPresent(question.shape()), List.<Answer>of())) {
+                if (question.isServedBy(piece) && rest.encloses(piece.ranges())) {
+                    question.rowsFrom(piece).forEach(out);
+                    rest = rest.minus(piece.ranges());
+                }
+            }
+            return rest;
+        }
+
+        /** Sends and keeps the filter's groups if they are few. It must have been given just the rows of these ranges. */
+        void keepHot(PositionRanges ranges, RowFilter filter) {
+            filter.takeFewGroups().ifPresent(rows -> {
+                rows.forEach(out);
+                ofHotTier
+                        .asMap()
+                        .merge(
+                                question.shape(),
+                                List.of(new Answer(question.lower(), ranges, rows)),
+                                (older, added) -> Stream.concat(added.stream(), older.stream())
+                                        .limit(MAX_HOT_PIECES)
+                                        .toList());
+            });
+        }
+
+        /** Returns whether the rollup of all wanted rows of the file was at hand, and has been sent. */
+        boolean sendFile(StoredFile file) {
+            Answer kept = ofFiles.getIfPresent(new InFile(question.shape(), file));
+            if (kept == null || !question.isServedBy(kept)) {
+                return false;
+            }
+            question.rowsFrom(kept).forEach(out);
+            return true;
+        }
+
+        /** Like {@link #keepHot}, for all wanted rows of a file. */
+        void keepFile(StoredFile file, RowFilter filter) {
+            filter.takeFewGroups().ifPresent(rows -> {
+                rows.forEach(out);
+                ofFiles.put(
+                        new InFile(question.shape(), file), new Answer(question.lower(), PositionRanges.EMPTY, rows));
+            });
+        }
+    }
+}

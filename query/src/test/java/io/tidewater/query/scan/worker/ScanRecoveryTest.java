@@ -1,0 +1,284 @@
+package io.tidewater.query.scan.worker;
+
+import static io.tidewater.core.schema.ColumnType.BIGINT;
+import static io.tidewater.core.schema.ColumnType.TEXT;
+import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Statement;
+import io.tidewater.query.parquet.SampleRows;
+import io.tidewater.query.scan.ScanRequest;
+import io.tidewater.query.scan.Scans;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.testing.LoopbackNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scans whose nodes die or lag in mid-task, or whose files cannot be had. Row N has the number N. */
+class ScanRecoveryTest {
+    private static final List<String> IDS = List.of("n0", "n1", "n2");
+    private static final Schema SCHEMA = SampleRows.schema(1, BIGINT, TIMESTAMP, TEXT);
+
+    private final List<FakeNode> nodes = new ArrayList<>();
+    private final CompletableFuture<Void> thaw = new CompletableFuture<>();
+    private FakeTable table;
+    private long rowCount;
+
+    @BeforeEach
+    void start(@TempDir Path directory) throws IOException {
+        List<Column> columns = SCHEMA.columns();
+        table = new FakeTable(
+                SampleRows.table(3, columns.get(1).fieldId(), columns.get(0).fieldId(), SCHEMA), directory);
+        Map<String, Member> members = new HashMap<>();
+        IDS.forEach(id ->
+                members.put(id, new Member(id, 1, "", "", "", Set.of(Member.Role.values()), Member.State.UP, true)));
+        List<Assignment> leaders =
+                IDS.stream().map(id -> new Assignment(1, id, 1, IDS, IDS)).toList();
+        ClusterState state =
+                new ClusterState(1, 1, members, Map.of(1L, new TablePlacement(table.definition, leaders, "n0", 1)));
+        for (String id : IDS) {
+            nodes.add(new FakeNode(id, Files.createDirectory(directory.resolve(id)), directory, table, () -> state));
+        }
+        LoopbackNode.introduce(nodes.stream().map(node -> node.network).toList());
+    }
+
+    @AfterEach
+    void stop() {
+        thaw.complete(null);
+        nodes.forEach(FakeNode::close);
+    }
+
+    @Test
+    void theHotWindowStandsInForFilesThatOnlyTheStoreHas() {
+        write(10, 10);
+        table.seal("n1");
+        write(10, 10);
+        nodes.forEach(node -> {
+            node.cache.storeDown = true;
+            node.windowCommits = 1;
+        });
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void aScanWhoseFilesAreCollectedGoesOnAtANewerVersion() {
+        write(10, 10);
+        table.seal("n1");
+        AtomicBoolean merged = new AtomicBoolean();
+        Set<String> collected = Set.of(table.version(0).files().getFirst().key());
+        nodes.forEach(node -> {
+            node.cache.collected = collected;
+            node.cache.beforeOpen = () -> {
+                if (!merged.getAndSet(true)) {
+                    table.compact(Cut.NO_FLOOR);
+                }
+            };
+        });
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void rowsBeforeTheWindowComeFromAnOlderVersionsCachedFiles() {
+        write(10, 10);
+        table.seal("n2");
+        assertEveryRowOnce(scan());
+        write(10, 10);
+        table.seal("n1");
+        table.compact(Cut.NO_FLOOR);
+        write(10, 10);
+        nodes.forEach(node -> {
+            node.cache.storeDown = true;
+            node.windowCommits = 2;
+        });
+        nodes.remove(1).close();
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void rowsThatAreNeitherInTheWindowNorCachedFailAndNameTheStore() {
+        write(10, 10);
+        table.seal("n1");
+        write(10, 10);
+        table.seal("n1");
+        nodes.forEach(node -> {
+            node.cache.storeDown = true;
+            node.windowCommits = 1;
+        });
+        nodes.remove(1).close();
+        assertThat(catchThrowableOfType(TidewaterException.class, scan()::drain))
+                .hasMessageContaining("store is down");
+    }
+
+    /** With the larger rows, the task has sent 48 MB, more than is held back on the heap. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 1_200_000})
+    void aTaskWhoseNodeDiesAfterSomePagesRunsElsewhere(int textBytes) throws InterruptedException {
+        write(10, 10);
+        table.seal("n1");
+        write(40, textBytes);
+        // Its hot rows come first and fill several pages. Then it stops at its file.
+        CountDownLatch atFile = new CountDownLatch(1);
+        nodes.get(1).cache.beforeOpen = () -> {
+            atFile.countDown();
+            thaw.join();
+        };
+        BatchStream result = scan();
+        atFile.await();
+        FakeNode dead = nodes.remove(1);
+        dead.network.close();
+        thaw.complete(null);
+        dead.scans.close();
+        dead.engine.close();
+        assertEveryRowOnce(result);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskWhoseNodeIsUpButStuckRunsElsewhere(boolean inFiles) {
+        write(10, 10);
+        if (inFiles) {
+            table.seal("n1");
+        }
+        nodes.get(1).cache.beforeOpen = thaw::join;
+        nodes.get(1).held = ranges -> {
+            thaw.join();
+            return ranges;
+        };
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void aTaskAndItsHedgeThatFinishTogetherGiveEachRowOnce() {
+        write(10, 10);
+        for (int round = 0; round < 6; round++) {
+            AtomicInteger readers = new AtomicInteger();
+            CompletableFuture<Void> both = new CompletableFuture<>();
+            nodes.forEach(node -> node.held = ranges -> {
+                if (ranges.partition(0) == 1) {
+                    if (readers.incrementAndGet() == 2) {
+                        both.complete(null);
+                    }
+                    both.join();
+                }
+                return ranges;
+            });
+            assertEveryRowOnce(scan());
+        }
+    }
+
+    @Test
+    void aLargeStreamGoesOnWhenANodeDiesAfterItsFirstRowsWereRead() {
+        writeOneFileOfManyRowGroups();
+        BatchStream result = scan();
+        ColumnBatch first = result.next();
+        nodes.remove(1).close();
+        assertEveryRowOnce(Stream.concat(Stream.of(first), result.drain().stream()));
+    }
+
+    @Test
+    void aStreamWhoseLaterRowsCannotBeHadEndsInAnError() {
+        writeOneFileOfManyRowGroups();
+        BatchStream result = scan();
+        assertThat(result.next()).isNotNull();
+        nodes.forEach(node -> node.cache.storeDown = true);
+        nodes.remove(1).close();
+        assertThat(catchThrowableOfType(TidewaterException.class, result::drain).code())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"count(*), sum(c3)::BIGINT", "count(*), 0::BIGINT"})
+    void allNodesShareOneLargeFileAndReadEachRowOnce(String totals) {
+        writeOneFileOfManyRowGroups();
+        var fragment = new ScanRequest.Fragment("r", Statement.of("SELECT %s FROM r".formatted(totals)));
+        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment);
+        Scans.Result result = nodes.getFirst().scans.scan(request, Deadline.afterMillis(30_000));
+        List<ColumnBatch> partials = result.drain();
+        assertThat(partials.stream().mapToLong(row -> row.column(0).longAt(0)).sum())
+                .isEqualTo(rowCount);
+        assertThat(partials.stream().mapToLong(row -> row.column(1).longAt(0)).sum())
+                .isEqualTo(totals.contains("sum") ? rowCount * (rowCount - 1) / 2 : 0);
+        assertThat(result.statistics().cold().files()).isEqualTo(1);
+        assertThat(result.statistics().cold().rows()).isEqualTo(rowCount);
+        assertThat(nodes).allMatch(node -> node.metric("scan_tasks_total") > 0);
+    }
+
+    /** A small cache makes tasks small. */
+    private void writeOneFileOfManyRowGroups() {
+        Random random = new Random(1);
+        for (int batch = 0; batch < 300; batch++) {
+            BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+            for (int row = 0; row < 1_000; row++) {
+                rows.addRow(rowCount++, Instant.ofEpochSecond(random.nextInt(1_000)), "x".repeat(100));
+            }
+            table.append(batch % 3, rows.buildForWrite());
+        }
+        table.seal("n1");
+        nodes.forEach(node -> node.cache.capacityBytes = 1 << 20);
+    }
+
+    @Test
+    void veryLargeRowsInAFileAreSentInPagesThatFitAFrame() {
+        write(3, 9 << 20);
+        table.seal("n1");
+        assertEveryRowOnce(scan());
+    }
+
+    private void write(int rowsInEachPartition, int textBytes) {
+        for (int index = 0; index < 3 * rowsInEachPartition; index++) {
+            BatchBuilder row =
+                    new BatchBuilder(SCHEMA.columns()).addRow(rowCount++, Instant.EPOCH, "x".repeat(textBytes));
+            table.append(index % 3, row.buildForWrite());
+        }
+    }
+
+    private BatchStream scan() {
+        ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null);
+        return nodes.getFirst().scans.scan(request, Deadline.afterMillis(30_000));
+    }
+
+    private void assertEveryRowOnce(BatchStream result) {
+        assertEveryRowOnce(result.drain().stream());
+    }
+
+    private void assertEveryRowOnce(Stream<ColumnBatch> batches) {
+        assertThat(batches.flatMapToLong(
+                                batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
+                        .sorted())
+                .isEqualTo(LongStream.range(0, rowCount).boxed().toList());
+    }
+}
