@@ -66,6 +66,7 @@ simulated core.
 | Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | A cause that fits is fixed: see below |
 | With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | Fixed: see below |
 | A query that began in a store outage fell back on an older version, which nothing pins. The store came back, a file of that version was gone, and the query failed with `NOT_FOUND` | Fixed: a missing file is a passing failure, and the scan goes on at a newer version. It took a grace of 1 s to show |
+| A query that named no cut got `CUT_EXPIRED` when retention moved the floor while it ran. With a long retention that is any scan across midnight | Fixed: it gets `UNAVAILABLE`, which the clients retry |
 | A refusal over PostgreSQL's protocol had no retry hint unless its cause gave one. HTTP had a default of its own | Fixed. It showed in the first run through that port |
 
 ### The frozen node

@@ -140,10 +140,18 @@ final class RunningQuery {
             if (hasEnded()) {
                 return;
             }
-            failure = reason;
+            failure = reason == null ? null : blameless(reason);
             state = reason == null ? State.FINISHED : State.FAILED;
         }
         releases.forEach(Runnable::run);
+    }
+
+    /** A statement that named no cut has done nothing to earn CUT_EXPIRED, and would get a newer one if it ran again. */
+    private TidewaterException blameless(TidewaterException reason) {
+        return reason.code() == ErrorCode.CUT_EXPIRED && request.at().isEmpty()
+                ? new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "Retention removed rows while the query ran; run it again", reason)
+                : reason;
     }
 
     private boolean hasEnded() {
