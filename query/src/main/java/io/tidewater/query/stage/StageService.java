@@ -28,6 +28,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -165,7 +166,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private void sweepIfDue(ClusterState state, boolean dropped) {
         String self = parts.node().nodeId();
         boolean wasSweeper = isSweeper;
-        isSweeper = Owners.of(state, Set.of(), self).running().indexOf(self) == 0;
+        isSweeper = Owners.of(state, Set.of(), self).running().stream()
+                .min(String::compareTo)
+                .equals(Optional.of(self));
         if (isSweeper && (dropped || !wasSweeper)) {
             sweeping.wakeAfter(SWEEP_DELAY_MILLIS);
         }

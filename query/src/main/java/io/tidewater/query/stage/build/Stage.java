@@ -38,7 +38,10 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;
 
-    private static final long REFRESH_MILLIS = 1_000;
+    /** A manifest grows with the cluster, so a coordinator fetches one no more often than this unless a plan has failed. */
+    private static final long REFRESH_MILLIS = 5_000;
+
+    private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
 
     private final StageId id;
     private final String name;
@@ -65,6 +68,7 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
     private final Duty collecting;
 
     private volatile boolean isCommitter;
+    private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
     private volatile String betterInformedNode = "";
 
     /** @param reachedBefore by partition, progress that was reported before and must not be taken back */
@@ -127,6 +131,21 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
 
     public TableDefinition table() {
         return parts.cluster().state().table(id.tableId()).definition();
+    }
+
+    /** Those that this node wrote, oldest first. Every read may ask, so they are picked out once for each manifest. */
+    public List<Manifest.Entry> ownPieces(Manifest manifest) {
+        OwnPieces known = ownPieces;
+        if (known.manifestVersion != manifest.version()) {
+            String self = parts.node().nodeId();
+            known = new OwnPieces(
+                    manifest.version(),
+                    manifest.pieces().stream()
+                            .filter(piece -> piece.writer().equals(self))
+                            .toList());
+            ownPieces = known;
+        }
+        return known.pieces;
     }
 
     private long mark() {

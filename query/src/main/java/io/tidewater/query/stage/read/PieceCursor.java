@@ -23,10 +23,8 @@ import io.tidewater.query.stage.store.SavedPieces;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +82,10 @@ final class PieceCursor implements AutoCloseable {
         Manifest manifest = snapshot.manifest();
         Cover cover = new Cover(share.tail(), divisible, plan.floorMicros());
         cover.addChain(snapshot.unsaved(), snapshot.unsavedRanges());
-        if (manifest.version() > plan.manifestVersion() && !makeUpForOldPlan(manifest, cover)) {
+        boolean isPlanOld = manifest.version() > plan.manifestVersion()
+                && (startsWithin(cover.left(), manifest.boundary())
+                        || !replaced(manifest).isEmpty());
+        if (isPlanOld && !makeUpForOldPlan(manifest, cover)) {
             return new ReadProtocol.Opened(manifest.version(), null);
         }
         if (manifest.version() < plan.manifestVersion()
@@ -102,32 +103,42 @@ final class PieceCursor implements AutoCloseable {
         hotBlocks.addAll(hot.blocks());
         hotLastFieldId = hot.lastFieldId();
         uncovered = cover.left().minus(hot.ranges());
-        return new ReadProtocol.Opened(manifest.version(), next(cursorId));
+        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, next(cursorId));
     }
 
     /** In a large cluster some node saves or merges all the time, so a plan that is a few seconds old must still do. */
     private boolean makeUpForOldPlan(Manifest manifest, Cover cover) {
-        String self = parts.node().nodeId();
-        Set<String> own = new HashSet<>();
-        for (Manifest.Entry entry : manifest.pieces().reversed()) {
-            if (entry.writer().equals(self)
-                    && own.add(entry.key())
-                    && own.size() <= MAX_MISSED_SAVES
-                    && startsWithin(cover.left(), manifest.boundary())) {
-                held.add(open(entry));
+        List<Manifest.Entry> own = stage.ownPieces(manifest);
+        for (int back = 1; back <= Math.min(own.size(), MAX_MISSED_SAVES); back++) {
+            if (startsWithin(cover.left(), manifest.boundary())) {
+                held.add(open(own.get(own.size() - back)));
                 cover.addSaved(held.getLast());
             }
         }
         // Pieces that were replaced a while ago have left the cache, and fetching them back would stall the read.
         return !startsWithin(cover.left(), manifest.boundary())
-                && share.saved().stream()
-                        .allMatch(entry -> own.contains(entry.key())
-                                || saved.isRetiring(entry)
-                                || manifest.keys().contains(entry.key()));
+                && replaced(manifest).stream().allMatch(saved::isRetiring);
+    }
+
+    /** The saved pieces of the share that the manifest no longer names. */
+    private List<Manifest.Entry> replaced(Manifest manifest) {
+        List<Manifest.Entry> replaced = new ArrayList<>(share.saved());
+        stage.ownPieces(manifest)
+                .forEach(own -> replaced.removeIf(entry -> entry.key().equals(own.key())));
+        if (replaced.stream().anyMatch(entry -> !saved.isRetiring(entry))) {
+            Set<String> keys = manifest.keys();
+            replaced.removeIf(entry -> keys.contains(entry.key()));
+        }
+        return replaced;
     }
 
     private static boolean startsWithin(PositionRanges ranges, long[] positions) {
-        return IntStream.range(0, ranges.size()).anyMatch(at -> ranges.after(at) < positions[ranges.partition(at)]);
+        for (int range = 0; range < ranges.size(); range++) {
+            if (ranges.after(range) < positions[ranges.partition(range)]) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Piece open(Manifest.Entry entry) {

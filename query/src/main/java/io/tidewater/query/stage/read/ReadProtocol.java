@@ -44,7 +44,7 @@ final class ReadProtocol {
     }
 
     /**
-     * @param manifestVersion of the node's own manifest
+     * @param manifestVersion of the node's own manifest if that has changed its share, and otherwise 0
      * @param first null if that manifest has made the share stale
      */
     record Opened(long manifestVersion, @Nullable Page first) {}

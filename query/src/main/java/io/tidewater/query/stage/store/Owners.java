@@ -4,18 +4,19 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import java.util.Comparator;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Set;
 
 /** Which node serves and merges a saved piece. Any node can, so nodes that disagree only waste some work. */
-public record Owners(List<String> running, String self) {
+public record Owners(Set<String> running, String self) {
     public static Owners of(ClusterState state, Set<String> failed, String self) {
-        List<String> running = state.members().values().stream()
-                .filter(member -> member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
-                .map(Member::id)
-                .filter(id -> !failed.contains(id))
-                .sorted()
-                .toList();
+        Set<String> running = HashSet.newHashSet(state.members().size());
+        for (Member member : state.members().values()) {
+            if ((member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
+                    && !failed.contains(member.id())) {
+                running.add(member.id());
+            }
+        }
         return new Owners(running, self);
     }
 

@@ -53,7 +53,7 @@ public final class SavedPieces implements AutoCloseable {
         this.cache = parts.cache();
         this.maxOpenBytes = Math.min(parts.node().settings().get(StageSettings.OPEN_BYTES), cache.capacityBytes() / 2);
         this.workers = workers;
-        this.retireNanos = TimeUnit.MILLISECONDS.toNanos(parts.node().settings().get(StageSettings.DELETE_AFTER) / 8);
+        this.retireNanos = TimeUnit.MILLISECONDS.toNanos(parts.node().settings().get(StageSettings.DELETE_AFTER) / 3);
         this.closingIdle =
                 new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
         cache.whenFull(() -> trim(0));
