@@ -73,6 +73,11 @@ final class Contact {
         return patience.millis(nowMillis) - timing.failureTimeoutMillis();
     }
 
+    /** The same if its longest delay was no accident. */
+    long sharedExtraMillis(long nowMillis) {
+        return patience.millisIfNoAccident(nowMillis) - timing.failureTimeoutMillis();
+    }
+
     /** Whether it was last sent to another node for its news, and has not got any yet. */
     boolean wasReferredInVain() {
         return referred;

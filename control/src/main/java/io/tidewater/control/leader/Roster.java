@@ -31,7 +31,7 @@ final class Roster implements Health {
     /** The leader is called far more often than this, so a longer gap means that it was paused itself. */
     private static final long OWN_PAUSE_MILLIS = 150;
     /** When one node in this many answers late, the cause is likely shared, and all get the time that those have earned. */
-    private static final int SHARED_ONE_IN = 20;
+    private static final int SHARED_ONE_IN = 32;
 
     private final Timing timing;
     private final Controller.Effects effects;
@@ -274,7 +274,7 @@ final class Roster implements Health {
 
     private void shareExtraTime() {
         long[] earned = contacts.values().stream()
-                .mapToLong(contact -> contact.extraMillis(nowMillis))
+                .mapToLong(contact -> contact.sharedExtraMillis(nowMillis))
                 .filter(millis -> millis > 0)
                 .sorted()
                 .toArray();

@@ -37,9 +37,17 @@ public final class Patience {
     }
 
     public long millis(long nowMillis) {
-        double afterOne = Math.min(MARGIN * faded(longestMillis, nowMillis), 1.5 * timeoutMillis);
-        double afterTwo = MARGIN * faded(secondLongestMillis, nowMillis);
-        return Math.clamp((long) Math.max(afterOne, afterTwo), timeoutMillis, MAX_TIMEOUTS * timeoutMillis);
+        long afterOne = Math.min(millisIfNoAccident(nowMillis), timeoutMillis * 3 / 2);
+        return Math.max(afterOne, earnedBy(secondLongestMillis, nowMillis));
+    }
+
+    /** What its longest delay earns once other nodes have been as late. */
+    public long millisIfNoAccident(long nowMillis) {
+        return earnedBy(longestMillis, nowMillis);
+    }
+
+    private long earnedBy(double delayMillis, long nowMillis) {
+        return Math.clamp((long) (MARGIN * faded(delayMillis, nowMillis)), timeoutMillis, MAX_TIMEOUTS * timeoutMillis);
     }
 
     private double faded(double millis, long nowMillis) {
