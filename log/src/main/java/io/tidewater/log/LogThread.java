@@ -29,6 +29,9 @@ final class LogThread implements Executor {
 
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
 
+    /** Few enough that the log does not take the gap for a pause of its own. */
+    private static final int SKIPPED_IDLE_TICKS = 3;
+
     /** A turn takes this much from each queue at most, so that its first writes do not wait for a long one. */
     private static final long TURN_BYTES = 1 << 20;
 
@@ -193,7 +196,7 @@ final class LogThread implements Executor {
         turnDue.set(false);
         boolean more = stopped || !events.isEmpty() || urgentWrite || (lingerNanos == 0 && !writes.isEmpty());
         if (!more) {
-            wakeAt(nextTurnNanos(now));
+            wakeAt(nextTurnNanos(node, now));
         } else if (turnDue.compareAndSet(false, true)) {
             // Unlike a plain task, a scheduled one lets the loop read its sockets first.
             loop.schedule(this::turn, 0, TimeUnit.NANOSECONDS);
@@ -235,8 +238,9 @@ final class LogThread implements Executor {
     }
 
     /** A sync that is overdue waits for the running one, whose end starts a turn. */
-    private long nextTurnNanos(long now) {
-        long next = lingerNanos > 0 ? roundNanos + lingerNanos : tickAtNanos;
+    private long nextTurnNanos(LogNode node, long now) {
+        long tick = node.isIdle() ? tickAtNanos + SKIPPED_IDLE_TICKS * TICK_NANOS : tickAtNanos;
+        long next = lingerNanos > 0 ? roundNanos + lingerNanos : tick;
         long syncBy = syncByNanos(now);
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }

@@ -98,6 +98,10 @@ final class Leaders {
         return Math.max(0, unreplicatedBytes);
     }
 
+    boolean isIdle() {
+        return busy.isEmpty() && links.values().stream().allMatch(Link::isIdle);
+    }
+
     void forgive(long millis) {
         links.values().forEach(link -> link.forgive(millis));
     }

@@ -112,11 +112,16 @@ final class Link {
         heardMillis = Math.min(local.now(), heardMillis + millis);
     }
 
+    boolean isIdle() {
+        return !inUse
+                || (sent == acknowledged
+                        && answeredPingMillis == pingedMillis
+                        && pingedMillis - progressMillis > Timing.SILENCE_MILLIS);
+    }
+
     void tick(long nowMillis) {
         boolean waiting = sent > acknowledged;
-        boolean idle =
-                !waiting && answeredPingMillis == pingedMillis && nowMillis - progressMillis > Timing.SILENCE_MILLIS;
-        if (!inUse || nowMillis - pingedMillis < (idle ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
+        if (!inUse || nowMillis - pingedMillis < (isIdle() ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
             return;
         }
         boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;

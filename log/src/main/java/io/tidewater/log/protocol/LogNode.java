@@ -52,6 +52,8 @@ public final class LogNode {
 
     private long tickedMillis;
     private long upkeepMillis;
+    private long seenWalEnd;
+    private long writtenMillis;
     private boolean draining;
     private @Nullable Boolean reportedCaughtUp;
 
@@ -233,6 +235,10 @@ public final class LogNode {
             leaders.forgive(now - tickedMillis);
         }
         tickedMillis = now;
+        if (local.wal().end() != seenWalEnd) {
+            seenWalEnd = local.wal().end();
+            writtenMillis = now;
+        }
         if (!isRegistered()) {
             return;
         }
@@ -250,6 +256,14 @@ public final class LogNode {
                     .forEach(table -> table.compactionFill = local.world().unmergedFiles(table.id) / maxFiles);
         }
         reportCaughtUp();
+    }
+
+    /** Whether nothing has been written lately and nothing waits for time to pass, so that a few ticks may be left out. */
+    public boolean isIdle() {
+        return local.wal().end() == seenWalEnd
+                && tickedMillis - writtenMillis > Timing.SILENCE_MILLIS
+                && recoveries.isIdle()
+                && leaders.isIdle();
     }
 
     /** Whether there are entries that no sync has taken in yet. */

@@ -44,6 +44,10 @@ final class Recoveries {
         }
     }
 
+    boolean isIdle() {
+        return running.isEmpty();
+    }
+
     void wake() {
         awake = true;
     }
