@@ -82,7 +82,7 @@ public final class IndexKind implements PieceKind {
         int textIndex = textIndex(columns);
         try (SplitWriter split = new SplitWriter(out)) {
             if (rows instanceof Input.TableRows live && live.files().isEmpty() && live.floor() == null) {
-                for (ColumnBatch batch : pack(rowsWhere(live.hot(), (_, _) -> true), columns)) {
+                for (ColumnBatch batch : pack(rowsWhere(live.hot(), table, (_, _) -> true), columns)) {
                     out.addInOrder(batch);
                     split.add(batch.column(textIndex));
                 }
@@ -105,9 +105,13 @@ public final class IndexKind implements PieceKind {
     }
 
     /** The runs of rows that have a text and pass the test. */
-    private List<HotBatch> rowsWhere(List<HotBatch> batches, BiPredicate<ColumnVector, Integer> test) {
+    private List<HotBatch> rowsWhere(
+            List<HotBatch> batches, TableDefinition table, BiPredicate<ColumnVector, Integer> test) {
         List<HotBatch> runs = new ArrayList<>();
         for (HotBatch hot : batches) {
+            for (int column = 0; column < hot.batch().columnCount(); column++) {
+                PieceKind.requireKnownField(hot.batch().fieldId(column), table);
+            }
             int index = hot.batch().indexOf(textFieldId);
             ColumnVector texts = index < 0 ? null : hot.batch().column(index);
             for (int from = hot.fromRow(), to; texts != null && from < hot.toRow(); from = to + 1) {
@@ -167,6 +171,6 @@ public final class IndexKind implements PieceKind {
     public List<ColumnBatch> select(
             List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
         Search search = new Search(Objects.requireNonNull(selection.search()).query());
-        return pack(rowsWhere(rows, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
+        return pack(rowsWhere(rows, table, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
     }
 }

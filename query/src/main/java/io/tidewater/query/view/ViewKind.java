@@ -1,6 +1,8 @@
 package io.tidewater.query.view;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -24,6 +26,7 @@ import io.tidewater.query.stage.piece.Selection;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import java.io.IOException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
 public final class ViewKind implements PieceKind {
     private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20, 1_000_000, 400);
+    private static final long PART_ROWS = 250_000;
     private static final long SLICE_ROWS = 100_000;
     private static final long COMPILE_MILLIS = 30_000;
     private static final String INPUT = "input_rows";
@@ -130,8 +134,12 @@ public final class ViewKind implements PieceKind {
     }
 
     @Override
-    public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) {
+    public void build(Input rows, TableDefinition newest, PieceWriter out, Deadline deadline) throws IOException {
         SortedRollup rollup = buildRollup();
+        if (rollup != null && rows instanceof Input.Stream(BatchStream history)) {
+            buildInParts(history, out, deadline);
+            return;
+        }
         boolean done = rollup != null
                 && rows instanceof Input.TableRows live
                 && live.files().isEmpty()
@@ -140,6 +148,48 @@ public final class ViewKind implements PieceKind {
         if (!done) {
             run(compiled().build.sql, rows, deadline, out::addInOrder);
         }
+    }
+
+    /** Grouping each part and then merging them is quicker than one statement, and needs little memory. */
+    private void buildInParts(BatchStream history, PieceWriter out, Deadline deadline) throws IOException {
+        List<Piece> parts = new ArrayList<>();
+        try {
+            for (ColumnBatch next = history.next(); next != null; ) {
+                List<ColumnBatch> rows = new ArrayList<>();
+                for (long count = 0; next != null && count < PART_ROWS; next = history.next()) {
+                    rows.add(next);
+                    count += next.rowCount();
+                }
+                try (PieceWriter part = out.another()) {
+                    group(rows, deadline, part::addInOrder);
+                    parts.add(part.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0));
+                }
+            }
+            if (parts.size() == 1) {
+                out.addAll(parts.getFirst());
+            } else {
+                merge(parts, Expiry.NONE, out, deadline);
+            }
+        } finally {
+            parts.forEach(Piece::close);
+        }
+    }
+
+    /** The rows have the plan's table columns in order, and the result has the piece's own. */
+    private void group(List<ColumnBatch> rows, Deadline deadline, Consumer<ColumnBatch> result) {
+        ViewPlan plan = layout().stored();
+        SortedRollup rollup = buildRollup();
+        if (rollup != null && rollup.run(plan.tableColumns(), rows, result)) {
+            return;
+        }
+        Input input = new Input.Batches(Results.columnsOf(plan.tableColumns()), rows);
+        BatchBuilder block = new BatchBuilder(plan.partialColumns());
+        run(compiled().build.sql, input, deadline, partials -> {
+            for (int index = 0; index < block.columnCount(); index++) {
+                block.column(index).addRows(partials.column(index), 0, partials.rowCount());
+            }
+            result.accept(block.build());
+        });
     }
 
     @Override
@@ -191,18 +241,9 @@ public final class ViewKind implements PieceKind {
         filter.addAll(rows, () -> {});
         filter.flush();
         List<ColumnBatch> blocks = new ArrayList<>();
-        SortedRollup rollup = buildRollup();
-        if (wanted.isEmpty() || (rollup != null && rollup.run(plan.tableColumns(), wanted, blocks::add))) {
-            return blocks;
+        if (!wanted.isEmpty()) {
+            group(wanted, deadline, blocks::add);
         }
-        Input input = new Input.Batches(Results.columnsOf(plan.tableColumns()), wanted);
-        BatchBuilder block = new BatchBuilder(plan.partialColumns());
-        run(compiled().build.sql, input, deadline, partials -> {
-            for (int index = 0; index < block.columnCount(); index++) {
-                block.column(index).addRows(partials.column(index), 0, partials.rowCount());
-            }
-            blocks.add(block.build());
-        });
         return blocks;
     }
 }

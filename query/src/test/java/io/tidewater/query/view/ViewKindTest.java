@@ -10,6 +10,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.DuckEngine;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.engine.Results;
@@ -31,10 +32,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -146,6 +149,23 @@ class ViewKindTest {
                                     && block.bounds().high(minuteId) >= 0))
                     .as("the blocks that a read of one minute must look at")
                     .hasSizeBetween(1, 3);
+        }
+    }
+
+    @Test
+    void aLongHistoryIsGroupedInPartsAndLeavesEachGroupOnce() throws IOException {
+        String sql = "SELECT date_trunc('hour', ts), g, count(*), sum(big) FROM t GROUP BY 1, 2";
+        define("ts", 0, sql);
+        Input rows =
+                new Input.TableRows(COLUMNS, Collections.nCopies(300, randomRows(2_000, 0, 2_000)), List.of(), null);
+        String names = kind.inputColumns(table).stream().map(Column::name).collect(Collectors.joining(", "));
+        Statement history = new Statement("SELECT %s FROM t".formatted(names), List.of(), Map.of("t", rows));
+        try (PieceWriter out = writer();
+                BatchStream stream = engine.run(history, deadline)) {
+            kind.build(new Input.Stream(stream), table, out, deadline);
+            try (Piece piece = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0)) {
+                assertThat(finish(piece)).isEqualTo(query(sql, rows)).hasSize(piece.rowCount());
+            }
         }
     }
 

@@ -104,7 +104,6 @@ final class Follower implements Duty.Task {
 
     private void build(LiveStep step) throws IOException {
         TableDefinition table = maker.table();
-        PieceMaker.requireKnownColumns(step.batches(), table);
         Input rows = step.batches().isEmpty()
                 ? null
                 : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of(), null);

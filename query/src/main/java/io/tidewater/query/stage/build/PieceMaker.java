@@ -2,10 +2,7 @@ package io.tidewater.query.stage.build;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.engine.Input;
 import io.tidewater.query.stage.node.Neighbours;
 import io.tidewater.query.stage.piece.Expiry;
@@ -13,7 +10,6 @@ import io.tidewater.query.stage.piece.Piece;
 import io.tidewater.query.stage.piece.PieceKind;
 import io.tidewater.query.stage.piece.PieceWriter;
 import io.tidewater.query.stage.piece.Slabs;
-import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -70,7 +66,7 @@ public final class PieceMaker {
         for (Piece piece : pieces) {
             ranges = ranges.plus(piece.ranges());
             highestFloor = Math.max(highestFloor, piece.floorMicros());
-            requireKnownColumns(piece.lastFieldId(), table);
+            PieceKind.requireKnownField(piece.lastFieldId(), table);
         }
         List<Piece> withRows =
                 pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
@@ -81,22 +77,6 @@ public final class PieceMaker {
             Piece piece = out.finish(ranges, highestFloor, table.schema().lastFieldId());
             mergedBytes.add(piece.sizeBytes());
             return piece;
-        }
-    }
-
-    /** A piece made under too old a schema would lose the values of a new column for good. */
-    public static void requireKnownColumns(List<HotBatch> rows, TableDefinition table) {
-        for (HotBatch hot : rows) {
-            ColumnBatch batch = hot.batch();
-            for (int index = 0, count = batch.columnCount(); index < count; index++) {
-                requireKnownColumns(batch.fieldId(index), table);
-            }
-        }
-    }
-
-    private static void requireKnownColumns(int fieldId, TableDefinition table) {
-        if (fieldId > table.schema().lastFieldId()) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a new column");
         }
     }
 

@@ -1,6 +1,8 @@
 package io.tidewater.query.stage.piece;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.Input;
@@ -30,6 +32,13 @@ public interface PieceKind {
      * @param storageId names its pieces. When it changes they are all made again
      */
     record Binding(long id, long storageId, String stageName, PieceKind kind) {}
+
+    /** A piece made under too old a schema would lose the values of a new column for good. */
+    static void requireKnownField(int fieldId, TableDefinition table) {
+        if (fieldId > table.schema().lastFieldId()) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a new column");
+        }
+    }
 
     Limits limits();
 

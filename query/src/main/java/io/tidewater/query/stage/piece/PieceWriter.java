@@ -87,6 +87,11 @@ public final class PieceWriter implements AutoCloseable {
         attachment = onHeap;
     }
 
+    /** A writer of another piece with the same columns, for a part of the work. */
+    public PieceWriter another() {
+        return new PieceWriter(columns, scratch, slabs);
+    }
+
     public Path scratchPath() {
         return scratch.get();
     }

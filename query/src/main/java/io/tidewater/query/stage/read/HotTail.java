@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.query.stage.build.PieceMaker;
 import io.tidewater.query.stage.build.Stage;
 import io.tidewater.query.stage.node.Neighbours;
 import io.tidewater.query.stage.piece.Selection;
@@ -28,7 +27,6 @@ record HotTail(PositionRanges ranges, List<ColumnBatch> blocks, int lastFieldId)
         }
         TableDefinition table = stage.table();
         try (HotRows rows = parts.hotTier().pin(table.id(), few)) {
-            PieceMaker.requireKnownColumns(rows.batches(), table);
             List<ColumnBatch> blocks = rows.batches().isEmpty()
                     ? List.of()
                     : stage.kind().select(rows.batches(), selection, table, deadline);
