@@ -182,8 +182,9 @@ public final class Dispatcher<C> {
                 Network.delayAcknowledgments(context.channel());
                 return;
             }
-            openRequests++;
-            paceReading(context);
+            if (++openRequests == MAX_OPEN_REQUESTS) {
+                paceReading(context);
+            }
             answer.whenComplete((value, failure) -> {
                 if (context.executor().inEventLoop()) {
                     reply(context, method, call, value, failure);
@@ -205,8 +206,9 @@ public final class Dispatcher<C> {
                 frame = Frames.encode(context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(e));
             }
             context.writeAndFlush(frame, context.voidPromise());
-            openRequests--;
-            paceReading(context);
+            if (openRequests-- == MAX_OPEN_REQUESTS) {
+                paceReading(context);
+            }
         }
 
         private void paceReading(ChannelHandlerContext context) {
