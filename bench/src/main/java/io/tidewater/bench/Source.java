@@ -57,10 +57,6 @@ final class Source {
         rowStream.fill(rows, number, count, Timeline.toEpochMicros(nanos), random);
     }
 
-    Outlet outletOfRange(int range) {
-        return outlets.get(range);
-    }
-
     Outlet nextOutlet() {
         turn = (turn + 1) % outlets.size();
         return outlets.get(turn);

@@ -40,12 +40,6 @@ final class Sources {
         int overall = shard.index() * stream.producers() + number;
         int everyone = shard.count() * stream.producers();
         String name = stream.name() + "-" + overall;
-        if (stream.keyRanges() > 0) {
-            return IntStream.range(0, stream.keyRanges())
-                    .mapToObj(range -> idFor(table, name + "-" + range, range % table.partitionCount()))
-                    .map(id -> new Outlet(table, ProducerOptions.named(id).level(stream.level())))
-                    .toList();
-        }
         List<String> ids = stream.coverPartitions()
                 ? IntStream.iterate(
                                 overall,

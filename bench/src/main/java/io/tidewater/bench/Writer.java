@@ -5,10 +5,7 @@ import io.tidewater.bench.rows.Rows;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.Narrowing;
 import io.tidewater.core.protocol.WriteAck;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -107,30 +104,12 @@ final class Writer {
         }
     }
 
-    private CompletableFuture<?> send(Source source, Outlet outlet, int count, long dueNanos)
+    private CompletableFuture<WriteAck> send(Source source, Outlet outlet, int count, long dueNanos)
             throws InterruptedException {
         TableLoad load = source.load;
         Rows rows = scratch.computeIfAbsent(
                 load, _ -> new Rows(load.pool(), load.table().newBatch()));
         source.fill(rows, count, dueNanos, random);
-        int ranges = source.stream.keyRanges();
-        if (ranges == 0) {
-            return send(source, outlet, rows, dueNanos);
-        }
-        int[] ends = rows.sortByRange(ranges);
-        List<CompletableFuture<?>> parts = new ArrayList<>();
-        for (int range = 0, from = 0; range < ranges; from = ends[range++]) {
-            if (from < ends[range]) {
-                parts.add(send(source, source.outletOfRange(range), rows.slice(from, ends[range]), dueNanos));
-            }
-        }
-        return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new));
-    }
-
-    private CompletableFuture<WriteAck> send(Source source, Outlet outlet, Rows rows, long dueNanos)
-            throws InterruptedException {
-        TableLoad load = source.load;
-        int count = rows.count();
         Ledger.Receipt receipt = load.ledger().record(outlet.partition(), rows);
         Level level = source.stream.level();
         Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
@@ -139,8 +118,7 @@ final class Writer {
         // timed.
         Timeline.sleepUntil(dueNanos);
         long sentNanos = Timeline.now();
-        ColumnBatch batch = source.stream.narrow() ? Narrowing.narrow(rows.toBatch()) : rows.toBatch();
-        return outlet.send(batch).whenComplete((ack, failure) -> {
+        return outlet.send(rows.toBatch()).whenComplete((ack, failure) -> {
             if (failure != null) {
                 settleFailure(load, receipt, count, level, failure);
                 return;

@@ -4,7 +4,6 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import java.util.List;
 
 /** The rows of one batch, as the checker sees them. One thread fills it again and again. */
@@ -69,31 +68,6 @@ public final class Rows {
             builder.column(3 + index).addRows(values.get(index), poolOffset, poolOffset + count);
         }
         return builder.buildForWrite();
-    }
-
-    /** Groups the rows by their key's remainder, and returns where each group ends. */
-    public int[] sortByRange(int ranges) {
-        int[] next = new int[ranges + 1];
-        for (int row = 0; row < count; row++) {
-            next[(int) (keys[row] % ranges) + 1]++;
-        }
-        Arrays.parallelPrefix(next, Integer::sum);
-        long[] oldKeys = keys.clone();
-        long[] oldTimes = timesMicros.clone();
-        int[] oldGroups = groups.clone();
-        for (int row = 0; row < count; row++) {
-            set(next[(int) (oldKeys[row] % ranges)]++, oldKeys[row], oldTimes[row], oldGroups[row]);
-        }
-        return next;
-    }
-
-    public Rows slice(int from, int to) {
-        Rows part = new Rows(pool, builder);
-        part.start(to - from, poolOffset + from, dueMicros);
-        for (int row = from; row < to; row++) {
-            part.set(row - from, keys[row], timesMicros[row], groups[row]);
-        }
-        return part;
     }
 
     void start(int rowCount, int fromPoolRow, long due) {

@@ -13,8 +13,6 @@ import java.util.Objects;
  * @param lateMs a row's time lies up to this far before its batch is due
  * @param intervalMs if set, times are rounded down to a multiple of it
  * @param coverPartitions whether producer IDs are picked so that all partitions are written evenly
- * @param narrow whether batches are sent with their whole numbers narrowed
- * @param keyRanges if set, each batch is split by key into so many parts, each for a partition of its own
  * @param p99Ms the limit for acknowledgments, or 0 for none
  */
 public record StreamSpec(
@@ -30,8 +28,6 @@ public record StreamSpec(
         long lateMs,
         long intervalMs,
         boolean coverPartitions,
-        boolean narrow,
-        int keyRanges,
         double p99Ms) {
 
     public enum Keys {
@@ -90,8 +86,6 @@ public record StreamSpec(
                 lateMs,
                 intervalMs,
                 coverPartitions,
-                narrow,
-                keyRanges,
                 p99Ms);
     }
 }

@@ -44,9 +44,7 @@ public final class BatchCheck {
     }
 
     private static void verifyColumns(ColumnBatch batch, Schema schema) {
-        require(
-                batch.bytes().get(ValueLayout.JAVA_BYTE, 0) == ColumnBatch.VERSION || batch.isNarrowed(),
-                "its layout version is unknown");
+        require(batch.bytes().get(ValueLayout.JAVA_BYTE, 0) == ColumnBatch.VERSION, "its layout version is unknown");
         if (batch.rowCount() <= 0 || batch.columnCount() == 0) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The batch has no rows");
         }
@@ -59,10 +57,6 @@ public final class BatchCheck {
             }
             require(byField[fieldId] == null, "it has a column twice");
             byField[fieldId] = batch.column(index);
-            if (!byField[fieldId].bytes().equals(batch.bytes())) {
-                // Widening has read it all, so it lies within the batch.
-                continue;
-            }
             require(byField[fieldId].bodyOffset() >= end, "its columns overlap");
             end = endOffset(byField[fieldId]);
             require(end <= batch.sizeBytes(), "a column runs past its end");

@@ -85,15 +85,8 @@ public final class ColumnBatch {
                 ? ColumnType.decimal(
                         bytes.get(ValueLayout.JAVA_BYTE, entry + 6), bytes.get(ValueLayout.JAVA_BYTE, entry + 7))
                 : PLAIN_TYPES[kind];
-        int flags = bytes.get(ValueLayout.JAVA_BYTE, entry + 5);
-        int narrowBytes = isNarrowed() ? (flags >> 4) & 7 : 0;
-        boolean hasNulls = isNarrowed() ? (flags & 1) != 0 : flags != 0;
-        ColumnVector stored = new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
-        return narrowBytes == 0 ? stored : Narrowing.widen(stored, narrowBytes);
-    }
-
-    boolean isNarrowed() {
-        return bytes.get(ValueLayout.JAVA_BYTE, 0) == Narrowing.VERSION;
+        boolean hasNulls = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) != 0;
+        return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
     }
 
     /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */
