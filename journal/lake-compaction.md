@@ -35,6 +35,35 @@ merges took about 0.2 CPU-seconds for each million rows written, and sealing 0.5
 A quiet group is tidied at 50,000 rows for each second of quiet. That rewrites a trickle often (8.6 times at 200 rows a
 second), which is cheap, and it keeps such a table at about four files.
 
+## Rewriting less under a backfill, and with 300 writers
+
+A profile of `halyard-burst` put merges at about a tenth of all CPU after 40 s, when each row had been rewritten 0.9 times. The model
+said that this would grow to 2.1. Rows of an old day cannot reach a settled file in one rewrite: 14 files of 128 MiB need 1.8 GB of
+input, which is 40 s of the burst and 300 fresh files for every lookup. So the second rewrite stays, but need not happen at the peak.
+
+| Model, 16 or 25 bytes a row | Rewrites during the load | In all | Files in the last 5 minutes |
+|---|---|---|---|
+| Backfill of 330 s, as before | about 2.1 | 2.1 | 28 |
+| Splitting merges wait for 32 files, and old days for a pause | 1.94 | 2.26 | 62 |
+| The same, with the bug below fixed | **1.07** | 2.00 | 62 |
+| The same for 30 minutes, so that days reach 100 files | 1.84 | 2.00 | 63 |
+| 300 writers, 1.2M rows/s in 20 files/s, fan-in 8 | 2.79 | 2.80 | 57 |
+| The same with a fan-in of a quarter of the nodes, up to 32 | **1.99** | 2.00 | 73 |
+
+The price is twice as many files for a lookup during a backfill. We reckoned a file at 60 microseconds, so 0.1 cores against 0.6
+saved; that was not measured. A benchmark that stops at the end of the burst does not see the deferred rewrite, which is still paid.
+
+- *The bug.* The newest day counted as recent, and was taken from the files that were free to merge. Whenever today's were all in a
+  merge, yesterday became the newest, then the day before, one each round. The newest day now comes from the manifests.
+- *Merging only a node's own files* (only reasoned about) saves fetching two thirds of the input on three nodes, about 0.1 cores, and
+  triples the waiting files, which costs about as much.
+- *Joining row groups without sorting* (only reasoned about) is nearly free, but a lookup then reads a page for each input for ever.
+
+**A tenth of all rows were sealed twice.** The first load of a billion rows sealed 1.10 billion, and the burst lost 39 seals of 435. We
+suspected reordered messages, and then the store's slow answers. In fact the sealer forgot a committed seal at once, and the log heard of
+it a moment later on its own thread. A seal taken in between started too early, and was refused with all behind it. Seals now start
+at the catalog's ends.
+
 ## Half an hour under load
 
 `bench halyard --scale 0.05 --seconds 1800` ran on three nodes at commit 0c5c62f: 135M rows at 75,000 a second, with all 27,192

@@ -29,6 +29,16 @@ The 500 ms and the limit of 8 are judgements. We did not tune them.
 and a search each answered exactly, in about 3 s. Each failed fetch waits 400 ms for the store to come back, and each query tries the
 file several times before it turns to the window. Remembering for a few seconds that a file failed would save most of that.
 
-**What is left.** A result over 16 MiB still fails if its node dies late, or if an uncached file turns up after rows have left. A node
+**Large results.** At first a task that had sent 16 MiB passed its rows on, and then failed with its node. Three remedies were
+reasoned about, and the last was built:
+
+| Option | Why not |
+|---|---|
+| Run it again, skip the rows that were passed on, and compare their checksum | An aggregate's rows come in no fixed order, and its floating-point sums differ |
+| Keep every task's rows on the coordinator's disk until it ends | A task of 1 GiB of files gives about 8 GB of rows, so an export's first row would take many seconds |
+| **The same, with tasks of a few row groups wherever rows stream** | Chosen. It needed [parts of files](sharing-a-scan.md), and it also lets a LIMIT stop after 4 MiB on each node |
+
+**What is left.** A task still fails with its node if its rows exceed 1 GiB or the spill space. An uncached file that turns up
+during an outage, after rows have left, fails the scan. A node
 that started during the outage remembers no older version. Remembered versions thin out with age, so a query that reaches back
 nearly to the window's start may find none old enough.
