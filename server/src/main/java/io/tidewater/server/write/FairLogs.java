@@ -111,15 +111,15 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     private synchronized CompletableFuture<WriteAck> enqueue(WriteRequest request, long nowNanos) {
         boolean small = request.batch().sizeBytes() <= SMALL_BATCH_BYTES;
         Sender sender = new Sender(request.tableId(), request.producer(), small && !request.hasProducer());
+        Waiting waiting = new Waiting(request, nowNanos, new CompletableFuture<>());
+        boolean quiet = queue.isQuiet(sender, waiting);
         // Floods leave half of the memory to those who are quiet.
-        long limitBytes = queue.isQuiet(sender) ? maxWaitingBytes : maxWaitingBytes / 2;
+        long limitBytes = quiet ? maxWaitingBytes : maxWaitingBytes / 2;
         if (queue.waitingBytes() > limitBytes || thread.isShutdown()) {
             return CompletableFuture.failedFuture(refusal());
         }
-        Waiting waiting = new Waiting(request, nowNanos, new CompletableFuture<>());
-        boolean first = queue.isQuiet(sender) ? window.hasRoomForQuiet() : window.hasRoom();
         queue.add(sender, waiting);
-        if (first) {
+        if (quiet ? window.hasRoomForQuiet() : window.hasRoom()) {
             startPassing();
         }
         if (!ticking) {

@@ -23,7 +23,7 @@ final class FairQueue<T> {
     /** Every sender, in turn. One stays until it has paid for its last item, or it would come back as a quiet one. */
     private final Deque<Sender<T>> round = new ArrayDeque<>();
 
-    /** Those whose item came when they had credit and nothing waiting. */
+    /** Those whose item came when they had the credit for it and nothing waiting. */
     private final Deque<Sender<T>> quiet = new ArrayDeque<>();
 
     private long waitingBytes;
@@ -47,13 +47,14 @@ final class FairQueue<T> {
         return waitingBytes;
     }
 
-    boolean isQuiet(Object key) {
+    boolean isQuiet(Object key, T item) {
         Sender<T> sender = senders.get(key);
-        return sender == null || (sender.items.isEmpty() && sender.creditBytes > 0);
+        return sizeBytes.applyAsInt(item)
+                <= (sender == null ? TURN_BYTES : sender.items.isEmpty() ? sender.creditBytes : 0);
     }
 
     void add(Object key, T item) {
-        boolean isQuiet = isQuiet(key);
+        boolean isQuiet = isQuiet(key, item);
         Sender<T> sender = senders.computeIfAbsent(key, _ -> {
             round.add(new Sender<>(key));
             return round.getLast();
