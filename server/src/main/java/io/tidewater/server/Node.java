@@ -120,8 +120,7 @@ public final class Node implements AutoCloseable {
         control = own(
                 ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
         Cluster cluster = control.cluster();
-        cluster.subscribe(
-                state -> peers.fanout().arrange(state.members().values(), settings.get(NodeSettings.DIRECT_NODES)));
+        cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.fanout().publishTo(context.metrics()::gauge);
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);

@@ -39,7 +39,9 @@ public record ReadSpec(String name, Kind kind, double perSecond, int windowSecon
     }
 
     ReadSpec resized(Resize resize) {
-        double rate = Math.max(perSecond * resize.population(), Math.min(perSecond, LEAST_PER_SECOND));
+        // Shards keep the partitions, and their reads must add up to the workload's.
+        double least = resize.partitions() < 1 ? Math.min(perSecond, LEAST_PER_SECOND) : 0;
+        double rate = Math.max(perSecond * resize.population(), least);
         return new ReadSpec(name, kind, rate, windowSeconds, p99Ms);
     }
 }

@@ -125,7 +125,8 @@ public final class Planner {
                 .filter(member -> member.state() == Member.State.UP && nodes.isRunning(member))
                 .filter(member -> !member.roles().equals(Set.of(Member.Role.CONTROLLER)))
                 .min(Comparator.<Member, Integer>comparing(member -> duties.getOrDefault(member.id(), 0))
-                        .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER)))
+                        .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
+                        .thenComparing(member -> member.roles().contains(Member.Role.INGEST)))
                 .map(Member::id);
     }
 }

@@ -70,7 +70,7 @@ final class CutChooser {
                         if (!missing.isEmpty()) {
                             throw router.unreachable(definition.id(), missing);
                         }
-                        long[] positions = gathering.positions();
+                        long[] positions = gathering.positions(catalog.knownBoundary(definition.id()));
                         memory.replicated = positions;
                         return new Cuts.Chosen(
                                 new Cut(
@@ -226,8 +226,16 @@ final class CutChooser {
             return rest;
         }
 
-        synchronized long[] positions() {
-            return positions.clone();
+        /**
+         * While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make
+         * every file be filtered by position, so it is raised.
+         */
+        synchronized long[] positions(long @Nullable [] boundary) {
+            long[] cut = positions.clone();
+            for (int partition = 0; boundary != null && partition < cut.length; partition++) {
+                cut[partition] = Math.max(cut[partition], boundary[partition]);
+            }
+            return cut;
         }
     }
 }

@@ -19,7 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Takes bundles from neighbours. It answers the calls that are for this node, and relays the others. */
 final class Answerer {
     /** A child's bundle holds the calls of many queries, and a quick one should not wait for a slow one. */
-    private static final long CHILD_LINGER_MILLIS = Integer.getInteger("fanout.linger", 10);
+    private static final long CHILD_LINGER_MILLIS = 10;
 
     /** A relay's holds those of one query, which usually needs them all. */
     private static final long RELAY_LINGER_MILLIS = 50;

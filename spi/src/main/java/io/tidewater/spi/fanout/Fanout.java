@@ -2,20 +2,22 @@ package io.tidewater.spi.fanout;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.fanout.FanoutProtocol.Answer;
 import io.tidewater.spi.fanout.FanoutProtocol.Call;
 import io.tidewater.spi.fanout.FanoutProtocol.Question;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,9 +59,11 @@ public final class Fanout {
         answerer.serve(method, handler);
     }
 
-    /** Tells it the members. With more than {@code maxDirectNodes} of them, it asks through relays. */
-    public void arrange(Collection<Member> members, int maxDirectNodes) {
-        tree = tree.among(members, maxDirectNodes);
+    /** With more than {@code maxDirectNodes} members, it asks through relays from now on. */
+    public void arrange(ClusterState state, int maxDirectNodes) {
+        Set<String> committers =
+                state.tables().values().stream().map(TablePlacement::committer).collect(Collectors.toSet());
+        tree = tree.among(state.members().values(), committers, maxDirectNodes);
     }
 
     public void publishTo(Gauges metrics) {

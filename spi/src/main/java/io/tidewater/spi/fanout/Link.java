@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link {
     /** A relay sends each child at most one bundle in this time. After a pause, the first call does not wait. */
-    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(Integer.getInteger("fanout.pace", 10));
+    private static final long PACE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private static final long SUSPECT_MILLIS = 2_000;
     private static final long PROBE_MILLIS = 10_000;

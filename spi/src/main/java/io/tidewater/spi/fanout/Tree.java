@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Which relay reaches which node. All nodes choose alike, so all calls for one node meet at one relay and share messages. The
@@ -24,9 +26,9 @@ final class Tree {
 
     /**
      * This tree if its relays are still the right ones. Query nodes without a log relay if there are enough of them, since
-     * relaying takes much of a small node. A voter never does.
+     * relaying takes much of a small node. Committers are spared if they can be, and voters always.
      */
-    Tree among(Collection<Member> members, int maxDirectNodes) {
+    Tree among(Collection<Member> members, Set<String> committers, int maxDirectNodes) {
         int size = (int) members.stream()
                 .filter(member -> member.state() != Member.State.GONE)
                 .count();
@@ -40,8 +42,15 @@ final class Tree {
         List<Member> spare = able.stream()
                 .filter(member -> !member.roles().contains(Member.Role.INGEST))
                 .toList();
-        List<String> chosen = (spare.size() >= Math.sqrt(size) / 2 ? spare : able)
-                .stream()
+        List<Member> idle = spare.stream()
+                .filter(member -> !committers.contains(member.id()))
+                .toList();
+        List<String> chosen =
+                Stream.of(idle, spare)
+                        .filter(some -> some.size() >= Math.sqrt(size) / 2)
+                        .findFirst()
+                        .orElse(able)
+                        .stream()
                         .map(Member::id)
                         .sorted(byWeightFor(""))
                         .limit(Math.round(1.5 * Math.sqrt(size)))

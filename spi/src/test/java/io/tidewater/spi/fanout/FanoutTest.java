@@ -8,6 +8,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.testing.LoopbackNode;
 import java.nio.file.Path;
@@ -49,10 +50,11 @@ class FanoutTest {
 
     @BeforeEach
     void start() {
-        List<Member> members = membersOf(IDS, _ -> Member.State.UP);
+        Map<String, Member> members = membersOf(IDS, _ -> Member.State.UP).stream()
+                .collect(Collectors.toMap(Member::id, Function.identity()));
         for (String id : IDS) {
             nodes.put(id, new LoopbackNode(id, Path.of(id), Map.of()));
-            fanoutOf(id).arrange(members, 8);
+            fanoutOf(id).arrange(new ClusterState(1, 1, members, Map.of()), 8);
             fanoutOf(id).serve(ECHO, (common, part, origin) -> switch (part) {
                 case "late" -> late;
                 case "fail" -> throw new TidewaterException(ErrorCode.POSITION_LOST, "lost on " + id);
@@ -137,8 +139,9 @@ class FanoutTest {
     void fewNodesRelayAndTheLossOfAZoneLeavesMostOtherRoutes() {
         List<String> ids = idsOf(1_000);
         Predicate<String> survives = id -> Integer.parseInt(id.substring(1)) % 3 != 1;
-        Tree before = Tree.DIRECT.among(membersOf(ids, _ -> Member.State.UP), 24);
-        Tree after = before.among(membersOf(ids, id -> survives.test(id) ? Member.State.UP : Member.State.DOWN), 24);
+        Tree before = Tree.DIRECT.among(membersOf(ids, _ -> Member.State.UP), Set.of(), 24);
+        Tree after = before.among(
+                membersOf(ids, id -> survives.test(id) ? Member.State.UP : Member.State.DOWN), Set.of(), 24);
         Map<String, Long> children = ids.stream()
                 .collect(Collectors.groupingBy(id -> before.relaysFor(id).getFirst(), Collectors.counting()));
         assertThat(children).hasSize(47);
@@ -154,12 +157,12 @@ class FanoutTest {
     @Test
     void nodesWithoutALogRelayIfThereAreEnough() {
         List<Member> members = new ArrayList<>(membersOf(IDS, _ -> Member.State.UP));
-        List<String> spare = List.of("q1", "q2", "q3", "q4");
+        List<String> spare = List.of("q1", "q2", "q3", "q4", "q5");
         spare.forEach(
                 id -> members.add(new Member(id, 1, "", "", "", Set.of(Member.Role.QUERY), Member.State.UP, true)));
-        Tree tree = Tree.DIRECT.among(members, 24);
-        assertThat(IDS.stream().map(id -> tree.relaysFor(id).getFirst())).hasSameElementsAs(spare);
-        assertThat(tree.among(members, 44).relaysFor(ASKER)).isEmpty();
+        Tree tree = Tree.DIRECT.among(members, Set.of("q5"), 24);
+        assertThat(IDS.stream().map(id -> tree.relaysFor(id).getFirst())).hasSameElementsAs(spare.subList(0, 4));
+        assertThat(tree.among(members, Set.of(), 45).relaysFor(ASKER)).isEmpty();
     }
 
     private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
@@ -184,7 +187,7 @@ class FanoutTest {
 
     /** The first choice for a node that is no relay itself. */
     private static String someRelay() {
-        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), 8);
+        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
         return IDS.stream()
                 .filter(id -> !id.equals(ASKER) && !tree.relaysFor(id).contains(id))
                 .map(id -> tree.relaysFor(id).getFirst())
