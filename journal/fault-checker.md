@@ -63,7 +63,7 @@ simulated core.
 | A node that was cut off denied a table whose `CREATE` had returned, and let `DROP TABLE IF EXISTS` succeed without effect | Fixed. It showed in the planted-bug runs, where it had nothing to do with the plant |
 | A request in the instant that a node finished starting got `NOT_FOUND`, once in a million calls | Fixed |
 | A flipped bit turned the 15 in `log/incarnation` into 35. The node then waited for an operator, which ended the hour's run at 56 minutes | Fixed: a checksum |
-| Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | A cause that fits is fixed: see below |
+| Seven seconds after all nodes restarted, one stopped answering on every port and logging, all at once, until it was killed 87 s later. The others failed over | Fixed: see below |
 | With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | Fixed: see below |
 | A query that began in a store outage fell back on an older version, which nothing pins. The store came back, a file of that version was gone, and the query failed with `NOT_FOUND` | Fixed: a missing file is a passing failure, and the scan goes on at a newer version. It took a grace of 1 s to show |
 | A query that named no cut got `CUT_EXPIRED` when retention moved the floor while it ran. With a long retention that is any scan across midnight | Fixed: it gets `UNAVAILABLE`, which the clients retry |
@@ -71,8 +71,8 @@ simulated core.
 
 ### The frozen node
 
-It happened once, with no thread dump, and about 80 more restarts of all nodes, most on an overloaded machine, did not bring it back. So the cause
-is inferred. All ports fell silent in the same instant and the controller's lead was lost, so platform threads had stopped too, and not just
+It happened once, with no thread dump, and about 80 more restarts of all nodes, most on an overloaded machine, did not bring it back. So we
+had to guess. All ports fell silent in the same instant and the controller's lead was lost, so platform threads had stopped too, and not just
 the virtual ones that answer HTTP. That was six seconds after the first requests, when a node loads most of its classes.
 
 | Guess | Verdict |
@@ -85,6 +85,11 @@ A virtual thread that blocks while the JVM loads a class for it keeps its carrie
 a loader's lock and give its carrier up. Once all carriers wait for that lock, its owner never runs again, and every platform thread that needs the class
 joins them. That node had three carriers. A program with 35 virtual and 5 platform threads that loaded Lucene's classes in both ways, on three carriers and two cores,
 froze completely in 6 runs of 6. With `SpareCarriers` it finished in 6 of 6. A first try, on twelve cores and with less contention, never froze, which fits how rare the stall was.
+
+After the fix was written, an hour's run of the old code froze a node again, six seconds after its start, and this time there was a dump. All three carriers waited
+in the class loader for one jar's lock. A platform thread held that and waited for the lock of the JDK's `Cleaner`, which no running thread owned: it can only have been
+due to a virtual thread without a carrier. The thread for native connections was stuck behind them, by way of a view's lock. So the guess was right, but for the
+lock: any that the class loader shares with ordinary code will do.
 
 `SpareCarriers` starts a virtual thread ten times a second. If that does not run, and the carriers use next to no CPU, it doubles their number until it does. These were only reasoned about:
 
@@ -143,4 +148,12 @@ hot tier, sealing every second, merges of three files and a one-second grace for
 | 30 | all | 4, tight | 377 | 147,164 | 0 |
 | 31 | all | 3 | 234 | 101,632 | 0 |
 
-No run has yet gone a whole hour without a violation. Of the longest run's, all but the frozen node have been fixed since.
+The later runs each had a machine of 8 cores, unless they say otherwise. From the third on they use every interface.
+
+| Seed | Faults | Nodes, settings | Seconds | Calls | Violations |
+|---|---|---|---|---|---|
+| 100 | all, on release 0.1.0 | 3 | 3,627 | 1,531,285 | 1: the frozen node |
+| 8 | store, pause, empty disks, beside two other clusters | 3, tight, 32 MiB of cache | 639 | 252,848 | 1: `NOT_FOUND` |
+| 1 | all | 4 | 325 | 153,552 | 35: the missing hint |
+| 2 | all | 6 with 5 voters, tight | 533 | 147,496 | 2: `CUT_EXPIRED` |
+| any | 16 kills, 10,000 producers | 3 | 279 | 338,214 | 1: `CUT_EXPIRED` |

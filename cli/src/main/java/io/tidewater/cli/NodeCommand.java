@@ -53,7 +53,6 @@ final class NodeCommand extends Subcommand {
             properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
         }
         settings.putAll(overrides);
-        SpareCarriers.start();
         Node node = Node.start(settings);
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);

@@ -56,6 +56,9 @@ public final class Tidewater {
     private Tidewater() {}
 
     public static void main(String[] arguments) {
+        if (arguments.length > 0 && List.of("node", "store", "check").contains(arguments[0])) {
+            SpareCarriers.start();
+        }
         PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)), true);
         int exitCode = run(out, new PrintWriter(System.err, true, UTF_8), arguments);
         Http.closeClients();
