@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.Node;
+import io.tidewater.server.PromptThreads;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
 import java.io.Reader;
@@ -54,6 +55,7 @@ final class NodeCommand extends Subcommand {
         }
         settings.putAll(overrides);
         Node node = Node.start(settings);
+        PromptThreads.start(settings);
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);
             // A planned stop would use the parts that have failed. A crash is safe, and others fail over at once.

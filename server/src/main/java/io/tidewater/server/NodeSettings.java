@@ -32,13 +32,18 @@ final class NodeSettings {
             "0",
             "The memory that budgets are sized for, heap included; 0 means 2.5 times the largest heap");
 
+    static final Setting<Boolean> REAL_TIME = Setting.flag(
+            "node.real_time",
+            true,
+            "Whether the threads that carry writes get real-time priority while they mostly sleep, if Linux allows it");
+
     static final Setting<Integer> DIRECT_NODES = Setting.count(
             "query.direct_nodes",
             24,
             "In a cluster of up to this many nodes, a query asks each node itself. In a larger one it asks through relays");
 
     static final List<Setting<?>> ALL =
-            List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY, DIRECT_NODES);
+            List.of(ID, DIRECTORY, HOST, ADVERTISED_HOST, PORT, ROLES, ZONE, CORES, MEMORY, REAL_TIME, DIRECT_NODES);
 
     private final Settings settings;
 
