@@ -19,22 +19,25 @@ final class Balancer {
     /** A node takes part in about this many moves in a round, since each pauses a partition for a recovery. */
     static final int MAX_MOVES_PER_NODE = 128;
 
-    private static final int FIRST_LEADERSHIPS = 2;
-
     private record Swap(String outgoing, String incoming, List<String> replicas) {}
 
     private final Draft draft;
     private final Nodes nodes;
     private final Set<String> ring;
     private final Map<String, Integer> moves = new HashMap<>();
-    private final Map<String, Integer> led;
-    private final Map<String, Integer> gained = new HashMap<>();
+    private final Ramp leaderships = new Ramp();
+    private final Ramp replicas = new Ramp();
 
     Balancer(Draft draft, Nodes nodes) {
         this.draft = draft;
         this.nodes = nodes;
         this.ring = new HashSet<>(draft.ring());
-        this.led = Failover.countLeaderships(draft);
+        for (Draft.Table table : draft.tables().values()) {
+            for (int partition = 0; partition < table.size(); partition++) {
+                leaderships.has(table.get(partition).leader());
+                table.get(partition).replicas().forEach(replicas::has);
+            }
+        }
     }
 
     /** Returns whether any partition was away from its home. */
@@ -86,7 +89,7 @@ final class Balancer {
                 && assignment.replicas().stream()
                         .allMatch(id -> nodes.isCaughtUp(id) && !nodes.health().areCut(head, id))
                 && reserve(head, assignment.leader())) {
-            gained.merge(head, 1, Integer::sum);
+            leaderships.gains(head);
             table.issueEpoch(partition, head, assignment.replicas());
         }
     }
@@ -102,10 +105,10 @@ final class Balancer {
         for (String outgoing : assignment.replicas()) {
             for (String incoming : home) {
                 if (!home.contains(outgoing) && !assignment.replicas().contains(incoming)) {
-                    List<String> replicas = assignment.replicas().stream()
+                    List<String> after = assignment.replicas().stream()
                             .map(id -> id.equals(outgoing) ? incoming : id)
                             .toList();
-                    swaps.add(new Swap(outgoing, incoming, replicas));
+                    swaps.add(new Swap(outgoing, incoming, after));
                 }
             }
         }
@@ -117,7 +120,10 @@ final class Balancer {
                 .ifPresent(swap -> {
                     String leader = leaderAfter(swap, assignment, home.getFirst());
                     if (reserve(swap.incoming(), leader)) {
-                        gained.merge(leader, leader.equals(assignment.leader()) ? 0 : 1, Integer::sum);
+                        replicas.gains(swap.incoming());
+                        if (!leader.equals(assignment.leader())) {
+                            leaderships.gains(leader);
+                        }
                         table.issueEpoch(partition, leader, swap.replicas());
                     }
                 });
@@ -143,6 +149,7 @@ final class Balancer {
         return !ring.contains(swap.outgoing())
                 || (assignment.isActive()
                         && isFitToLead(swap.incoming())
+                        && replicas.allows(swap.incoming())
                         && nodes.countZones(swap.replicas()) >= nodes.countZones(assignment.replicas()));
     }
 
@@ -159,10 +166,8 @@ final class Balancer {
         return holders.stream().max(Comparator.comparing(nodes::isStaying)).orElse(swap.incoming());
     }
 
-    /** A node that leads little has just come, and its code is not compiled yet. So its work grows by half in a round. */
     private boolean mayGainLeadership(String nodeId) {
-        return isFitToLead(nodeId)
-                && gained.getOrDefault(nodeId, 0) < Math.max(FIRST_LEADERSHIPS, led.getOrDefault(nodeId, 0) / 2);
+        return isFitToLead(nodeId) && leaderships.allows(nodeId);
     }
 
     private boolean isFitToLead(String nodeId) {

@@ -1,0 +1,27 @@
+package io.tidewater.control.plan;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Bounds how much of one kind of work a node gains in a round. One that has little has just come, and its code is not
+ * compiled yet, so its work starts small and grows by half at a time.
+ */
+final class Ramp {
+    private static final int FIRST_GAIN = 2;
+
+    private final Map<String, Integer> held = new HashMap<>();
+    private final Map<String, Integer> gained = new HashMap<>();
+
+    void has(String nodeId) {
+        held.merge(nodeId, 1, Integer::sum);
+    }
+
+    void gains(String nodeId) {
+        gained.merge(nodeId, 1, Integer::sum);
+    }
+
+    boolean allows(String nodeId) {
+        return gained.getOrDefault(nodeId, 0) < Math.max(FIRST_GAIN, held.getOrDefault(nodeId, 0) / 2);
+    }
+}
