@@ -303,10 +303,7 @@ public final class LogNode {
                 partition.leadership.advance();
             }
         } else if (assignment.leader().equals(local.nodeId()) && assignment.leaderRunId() == local.runId()) {
-            boolean handsOver = previous != null
-                    && !previous.leader().equals(local.nodeId())
-                    && assignment.activeReplicas().contains(previous.leader());
-            recoveries.begin(partition, handsOver && previous != null ? previous.leader() : null);
+            recoveries.begin(partition, previous);
         }
     }
 

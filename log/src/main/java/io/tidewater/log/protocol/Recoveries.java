@@ -1,6 +1,7 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,8 +30,8 @@ final class Recoveries {
         this.leaders = leaders;
     }
 
-    void begin(Partition partition, @Nullable String predecessor) {
-        running.put(partition.id(), new Recovery(this, local, partition, predecessor));
+    void begin(Partition partition, @Nullable Assignment previous) {
+        running.put(partition.id(), new Recovery(this, local, partition, previous));
         awake = true;
     }
 

@@ -48,6 +48,7 @@ final class Recovery {
     private final Recoveries recoveries;
     private final Local local;
     private final Replica replica;
+    private final @Nullable Assignment previous;
     private final @Nullable String predecessor;
     private final Map<String, Answer> answers = new TreeMap<>();
 
@@ -62,13 +63,18 @@ final class Recovery {
     private boolean catalogRequired;
     private long notBeforeMillis = Long.MIN_VALUE;
 
-    Recovery(Recoveries recoveries, Local local, Partition partition, @Nullable String predecessor) {
+    Recovery(Recoveries recoveries, Local local, Partition partition, @Nullable Assignment previous) {
         this.recoveries = recoveries;
         this.local = local;
         this.partition = partition;
         this.assignment = partition.assignment();
         this.replica = partition.replica;
-        this.predecessor = predecessor;
+        this.previous = previous;
+        this.predecessor = previous != null
+                        && !previous.leader().equals(local.nodeId())
+                        && assignment.activeReplicas().contains(previous.leader())
+                ? previous.leader()
+                : null;
         this.source = local.nodeId();
         this.stepSinceMillis = local.now();
     }
@@ -181,6 +187,7 @@ final class Recovery {
         boolean quorum =
                 voters.stream().filter(voter -> voter.fenced().counts()).count() > active.size() / 2;
         boolean worthWaiting = now - stepSinceMillis < Timing.STRAGGLER_MILLIS
+                && !(hasLastLeadersLog() && leasesEndMillis(voters) <= now)
                 && missing.stream().anyMatch(recoveries::seemsAlive);
         if (missing.isEmpty() || (quorum && !worthWaiting)) {
             long logs = voters.stream()
@@ -196,15 +203,31 @@ final class Recovery {
         }
     }
 
-    private void choose(List<Answer> voters, long now) {
+    /** Then no other replica holds an accepted row that it lacks, and a planned move need not wait for a slow one. */
+    private boolean hasLastLeadersLog() {
+        Assignment last = previous;
+        return last != null
+                && last.epoch() == assignment.epoch() - 1
+                && answers.values().stream()
+                        .anyMatch(answer -> answer.runId() == last.leaderRunId()
+                                && Position.epoch(answer.fenced().log().last().position()) == last.epoch());
+    }
+
+    private long leasesEndMillis(List<Answer> voters) {
+        long endMillis = Long.MIN_VALUE;
         for (Answer voter : voters) {
             for (Item.Lease lease : voter.fenced().leases()) {
                 // A leader that has answered the fence has stopped, so its lease need not run out.
                 if (answers.values().stream().noneMatch(answer -> answer.runId() == lease.holderRunId())) {
-                    notBeforeMillis = Math.max(notBeforeMillis, voter.heardMillis() + lease.leftMillis());
+                    endMillis = Math.max(endMillis, voter.heardMillis() + lease.leftMillis());
                 }
             }
         }
+        return endMillis;
+    }
+
+    private void choose(List<Answer> voters, long now) {
+        notBeforeMillis = Math.max(notBeforeMillis, leasesEndMillis(voters));
         Answer highest = answers.values().stream()
                 .max(Comparator.comparing(answer -> answer.fenced().log(), LogSummary.ORDER))
                 .orElseThrow();
