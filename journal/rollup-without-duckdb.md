@@ -45,3 +45,13 @@ merges 60 against 37. We guessed that writing results one value at a time was th
 late row of the last 30 s. Merging large steps in tiers before saving them would group each row twice more for no gain, so only
 small ones are. Storing sums in 8 bytes where they fit would cut a partial from 36 bytes to 24 or 28; in a full burst each node
 writes some 37 MB/s of short-lived pieces, going by a run at quarter scale.
+
+**Later: the file cost more than the sort.** In a profile of the whole burst, two fifths of a step went to writing its piece to a file
+that lived ten seconds, mostly in the kernel's allocation of pages. Unsaved pieces now lie in recycled slabs, without checksums or a
+footer. The heap was only reasoned about: the collector would copy some 350 MB again and again. Keys that lie close together, as in live
+rows and in merges, are now ranked by a bitmap instead of sorted. In profiles at 0.7 of the burst on a shared machine, building views went
+from 0.31 cores to 0.18 and merging them from 0.15 to 0.06, though the second run had an eighth fewer rows.
+
+`PieceMeasurements`, which includes writing the piece, gives 18 ns for a live row, and for a late one 57 in its step and 43 in the merge
+(at a load of 13). The floor of 20 is met only for live rows. No part of the rest is over a fifth. A late row is still written as 36 bytes
+and read back; keeping steps as packed sorted words might halve that, but would be a second kind of piece.

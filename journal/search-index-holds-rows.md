@@ -32,6 +32,4 @@ and the coordinator's SQL.
 Indexing costs 57 µs a note in steps of 166, then 27, 12 and 13 µs in the three merges that follow: 0.55 cores at 5,000 notes a
 second. We had guessed 20 µs for the first figure. A small segment is mostly its dictionary, and even a step of 7 notes takes 3 ms.
 
-**Not done.** Steps could skip Lucene and be searched through a small filter of each row's words until their first merge, which
-should save about 0.25 cores in a burst. A node searches its pieces one after another, and ranking sends every hit's text to the
-coordinator.
+[Indexing on the heap](indexing-on-the-heap.md) later replaced those steps, and moved ranking to the nodes.
