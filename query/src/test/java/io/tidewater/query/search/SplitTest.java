@@ -26,8 +26,18 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.FieldType;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.OutputStreamDataOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -138,6 +148,42 @@ class SplitTest {
         for (boolean isForStore : List.of(false, true)) {
             try (Piece piece = index(List.of(" ", " "), isForStore)) {
                 check(new Case("NOT a*", _ -> true), List.of(" ", " "), piece);
+            }
+        }
+    }
+
+    /** Release 0.1.0 gave each text to Lucene's own writer, and stored no lengths. */
+    @Test
+    void aSplitOfTheFirstReleaseMergesWithANewOne() throws IOException {
+        List<String> texts = List.of(" oil leak ", " leak oil ", " pole ", " more oil leak ");
+        FieldType words = new FieldType();
+        words.setIndexOptions(IndexOptions.DOCS_AND_FREQS_AND_POSITIONS);
+        words.setOmitNorms(true);
+        try (Directory files = new ByteBuffersDirectory();
+                PieceWriter old = writer(true);
+                PieceWriter out = writer(true);
+                SplitWriter split = new SplitWriter(out)) {
+            try (IndexWriter lucene = new IndexWriter(files, new IndexWriterConfig().setUseCompoundFile(false))) {
+                for (String text : texts.subList(0, 3)) {
+                    lucene.addDocument(List.of(new Field(Split.FIELD, text, words)));
+                }
+            }
+            old.addInOrder(new ColumnBatch(column(texts.subList(0, 3)).bytes()));
+            for (String name : files.listAll()) {
+                try (IndexInput file = files.openInput(name, IOContext.READONCE)) {
+                    old.addSection(name, stream -> new OutputStreamDataOutput(stream).copyBytes(file, file.length()));
+                }
+            }
+            try (Piece first = old.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
+                out.addInOrder(new ColumnBatch(column(texts).bytes()));
+                split.add(Split.of(first));
+                split.add(column(texts.subList(3, 4)));
+                split.finish();
+            }
+            try (Piece merged = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
+                check(new Case("\"oil leak\"", text -> text.contains("oil leak")), texts, merged);
+                assertThat(IntStream.range(0, 4).map(Split.of(merged)::leastLength))
+                        .containsExactly(0, 0, 0, 3);
             }
         }
     }

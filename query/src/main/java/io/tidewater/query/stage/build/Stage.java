@@ -151,9 +151,7 @@ public final class Stage implements CatchUp.Listener, AutoCloseable {
     private long mark() {
         if (state.isLoaded()) {
             marks.add(parts.hotTier().ledPositions(id.tableId()));
-            if (following.failure().isEmpty()) {
-                following.wake();
-            }
+            following.wake();
         }
         return Duty.SLEEP;
     }
