@@ -110,12 +110,14 @@ final class FanoutMeasurements {
                     .thenCompose(Function.identity());
         }
 
-        private CompletableFuture<Void> send(GroupMethod<byte[], byte[], byte[]> method, int commonBytes, int partBytes) {
+        private CompletableFuture<Void> send(
+                GroupMethod<byte[], byte[], byte[]> method, int commonBytes, int partBytes) {
             Map<String, byte[]> parts = new HashMap<>();
             nodes.keySet().forEach(node -> parts.put(node, new byte[partBytes]));
-            return CompletableFuture.allOf(fanout.ask(method, new byte[commonBytes], parts, Deadline.afterMillis(60_000))
-                    .values()
-                    .toArray(CompletableFuture<?>[]::new));
+            return CompletableFuture.allOf(
+                    fanout.ask(method, new byte[commonBytes], parts, Deadline.afterMillis(60_000))
+                            .values()
+                            .toArray(CompletableFuture<?>[]::new));
         }
 
         int mostSentAtOnce() {
@@ -135,8 +137,9 @@ final class FanoutMeasurements {
             Node other = Objects.requireNonNull(nodes.get(nodeId));
             sent++;
             return carry(other, method.request(), request)
-                    .thenCompose(arrived -> (CompletableFuture<R>) Objects.requireNonNull(other.handlers.get(method.id()))
-                            .apply(arrived))
+                    .thenCompose(
+                            arrived -> (CompletableFuture<R>) Objects.requireNonNull(other.handlers.get(method.id()))
+                                    .apply(arrived))
                     .thenCompose(answer -> other.carry(this, method.response(), answer));
         }
 
