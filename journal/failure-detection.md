@@ -35,15 +35,5 @@ election, and rehearsing a failover on followers so that its classes are loaded,
 The producers opened a connection for each request, and so could draw a source port that the filter dropped. With
 connections kept open the long stalls were gone.
 
-**Simulated**, all messages to and from the leader:
-
-| | 10 nodes | 100 | 1,000 |
-|---|---|---|---|
-| Idle, messages a second | 200 | 2,000 | 2,000 |
-| A kill: time to serve again, without leases | 70 ms | 90 ms | 210 ms |
-| A kill: messages, and bytes of news for each node | 30; 1,175 | 400; 609 | 2,002; 438 |
-| Forming: time, and bytes for each node | 0.5 s; 1,637 | 0.6 s; 10,536 | 1.7 s; 90,049 |
-| Three tables, 2,272 partitions: bytes for each node | 20,643 | 40,519 | 170,224 |
-
-The simulation charges no CPU or bandwidth. Forming does grow with the square in bytes, 90 MB at 1,000 nodes, because
-every node learns every member. Relaying news through other nodes would spread that, and was not built.
+What overload did to this design is in [slow or dead](slow-or-dead.md), and what a thousand nodes did is in
+[spreading news](spreading-news.md).

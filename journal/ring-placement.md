@@ -27,6 +27,13 @@ Growing from 12 to 24 nodes was even after about 10 s, with logs that catch up a
 
 **The price.** A dead node's leaderships fall on its two successors until it returns or is replaced.
 
+**Uneven replicas.** After growing from 12 to 24, nodes held 20 to 40 replicas. Each new node went "as far as can be from
+others of its zone", which breaks the strict turns of the zones, and a node that follows a run of other zones sits in many
+windows. Rearranging the whole ring would mend that but move nearly everything, and was not tried. Two small rules were built
+together instead: a new node fills a lap that lacks its zone, and windows pass seats on within a zone where turns are still
+broken, as after a removal. In the simulation 24 nodes now hold exactly 30 each in any order of arrival, and 33 to 36 after
+three leave. On real nodes, the eleven that were listed held 30 or 31.
+
 **Measured load.** Shares by count leave a few very heavy producers wherever their hashes fall. Giving homes by weight
 instead would have made every placement depend on noisy figures, and a new leader would have none. So counts stay the rule,
 and load only *trades* two partitions between neighbouring windows, which the rule accepts as it stands. In the simulation,
