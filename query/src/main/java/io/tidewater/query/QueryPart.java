@@ -3,7 +3,6 @@ package io.tidewater.query;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.EnginePart;
 import io.tidewater.query.scan.Scans;
-import io.tidewater.query.scan.coordinator.LaggingCatalog;
 import io.tidewater.query.scan.coordinator.RepeatedRollups;
 import io.tidewater.query.scan.coordinator.ScanService;
 import io.tidewater.query.scan.worker.Worker;
@@ -30,8 +29,7 @@ import java.util.stream.Stream;
 
 /** SQL, scans, materialized views and search on one node. */
 public final class QueryPart implements AutoCloseable {
-    public static final List<Setting<?>> SETTINGS = Stream.of(
-                    Coordinator.SETTINGS, DerivedPart.SETTINGS, List.<Setting<?>>of(LaggingCatalog.LAG))
+    public static final List<Setting<?>> SETTINGS = Stream.of(Coordinator.SETTINGS, DerivedPart.SETTINGS)
             .flatMap(List::stream)
             .toList();
 
@@ -59,7 +57,7 @@ public final class QueryPart implements AutoCloseable {
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
         Confinement.prepare(engine);
-        Catalog forScans = LaggingCatalog.of(catalog, node.settings().get(LaggingCatalog.LAG));
+        Catalog forScans = catalog;
         Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         DerivedPart derived = DerivedPart.start(
