@@ -39,3 +39,23 @@ exactly one slice, so no row can be lost to a mistake about order. Neighbouring 
 - Our first comparison had DuckDB scanning its own files at 1,000M rows/s. Those files lacked field IDs, so it was reading nulls.
 - "Rewrite under the newest schema" would have changed old answers: a cut from before a DROP COLUMN still reads that column. Files
   now keep it.
+
+## Making it cache-friendly
+
+Sealing and merging were 12% of the burst's CPU, and the gather a quarter of that. These are nanoseconds for each row on one thread of
+a virtual machine, best of five, for files of 1.2M rows and merges of six. Only the first two lines ran side by side, and the same
+code varied by a third from one sitting to the next.
+
+| | Sensors: seal | Merge | Meters: seal | Merge into 15 days |
+|---|---|---|---|---|
+| Gather from the whole column | 137 | 121 | 88 | 156 |
+| **Send values to their block of the sorted order first** | 132 | 124 | 81 | 107 |
+| **Also gather and encode a page at a time** | 172 | 145 | 88 | 119 |
+
+So the one clear gain is in splitting by day, where each day's gather had crossed the whole column. We had expected to halve the
+time everywhere. But the extra pass costs about what the gather saves, and what is left is ten passes of 1 to 2 ns for each value.
+
+- The profile blamed the dictionary for a fifth of the time. A stronger hash changed nothing, and once the code was rearranged the
+  dictionary had 8%. Encoding by page stayed because it needs 4 MiB less for each writer, not for speed.
+- Reading each block ahead in order before gathering from it, and blocks of 16,000 rows in place of 40,000, showed no gain.
+- Keeping zstd's context between lookups took a lookup in six sensor files from 255 to 170 µs.

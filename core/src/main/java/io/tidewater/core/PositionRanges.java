@@ -31,7 +31,7 @@ public final class PositionRanges {
 
     /** The ranges between two cuts' positions. Partitions where {@code through} is not ahead add nothing. */
     public static PositionRanges between(long[] after, long[] through) {
-        Builder builder = new Builder();
+        Builder builder = new Builder(through.length);
         for (int partition = 0; partition < through.length; partition++) {
             builder.add(partition, after[partition], through[partition]);
         }
@@ -124,7 +124,7 @@ public final class PositionRanges {
      * @throws IllegalStateException if the two overlap, which would count a row twice
      */
     public PositionRanges plus(PositionRanges other) {
-        Builder sum = new Builder();
+        Builder sum = new Builder(size() + other.size());
         int mine = 0;
         int theirs = 0;
         while (mine < size() || theirs < other.size()) {
@@ -141,7 +141,10 @@ public final class PositionRanges {
     }
 
     public PositionRanges minus(PositionRanges other) {
-        Builder rest = new Builder();
+        if (other.isEmpty()) {
+            return this;
+        }
+        Builder rest = new Builder(size());
         int first = 0;
         for (int range = 0; range < size(); range++) {
             int partition = partition(range);
@@ -197,8 +200,16 @@ public final class PositionRanges {
 
     /** Takes ranges in order of partition and position. */
     public static final class Builder {
-        private long[] triples = new long[12];
+        private long[] triples;
         private int length;
+
+        public Builder() {
+            this(4);
+        }
+
+        private Builder(int expectedRanges) {
+            triples = new long[3 * Math.max(1, expectedRanges)];
+        }
 
         public Builder add(int partition, long after, long through) {
             if (through <= after) {

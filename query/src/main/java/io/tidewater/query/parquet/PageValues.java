@@ -7,7 +7,6 @@ import java.util.Arrays;
 /** One page's values in their sorted order, which is little enough to stay in a core's nearest cache. */
 final class PageValues {
     static final int MAX_ROWS = 1 << 12;
-    private static final int WORDS_PER_CACHE_LINE = 8;
 
     /** The values, without the nulls. */
     final long[] words = new long[MAX_ROWS];
@@ -18,9 +17,6 @@ final class PageValues {
     int rows;
     int count;
 
-    /** Only keeps the compiler from dropping the reads. */
-    long touched;
-
     /** Takes the rows {@code order[from..to)}. */
     void gather(Values column, int[] order, int from, int to) {
         long[] source = column.words;
@@ -29,17 +25,7 @@ final class PageValues {
             target[index - from] = source[order[index]];
         }
         rows = to - from;
-        touchAhead(source, from + Staging.MIN_BLOCK_ROWS, Math.min(column.size, to + Staging.MIN_BLOCK_ROWS));
         count = column.hasNulls ? dropNulls(column.nulls, order, from) : rows;
-    }
-
-    /** Memory is quick when read in order, so the next block is brought into the cache that way before it is read at random. */
-    private void touchAhead(long[] source, int from, int to) {
-        long sum = 0;
-        for (int index = from; index < to; index += WORDS_PER_CACHE_LINE) {
-            sum += source[index];
-        }
-        touched = sum;
     }
 
     private int dropNulls(boolean[] nulls, int[] order, int from) {

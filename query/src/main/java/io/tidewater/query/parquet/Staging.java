@@ -12,7 +12,7 @@ import java.io.IOException;
  */
 final class Staging {
     /** Not a power of two, or the streams would all compete for the same cache sets. */
-    static final int MIN_BLOCK_ROWS = 40_008;
+    private static final int MIN_BLOCK_ROWS = 40_008;
 
     private static final int STEP_ROWS = 2_048;
 
