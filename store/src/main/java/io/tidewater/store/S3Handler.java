@@ -6,9 +6,9 @@ import io.tidewater.store.Faults.Fate;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.SocketException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.commons.io.input.TaggedInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,17 +51,17 @@ final class S3Handler implements HttpHandler {
         Link.pauseMillis(delayMillis);
         link.requireUp();
         Fate fate = link.faults().drawFate(ThreadLocalRandom.current());
+        TaggedInputStream body = new TaggedInputStream(exchange.getRequestBody());
         Reply reply;
         try {
-            reply = perform(Request.of(exchange), link.carry(exchange.getRequestBody()), fate);
+            reply = perform(Request.of(exchange), link.carry(body), fate);
         } catch (S3Error refusal) {
             reply = refusal.toReply();
         } catch (Link.Dropped dropped) {
             throw dropped;
-        } catch (SocketException hungUp) {
-            // A client drops the slower of two copies of a request.
-            throw hungUp;
         } catch (IOException | RuntimeException e) {
+            // A client that hangs up is no news: it drops the slower of two copies of a request.
+            body.throwIfCauseOf(e);
             LOG.warn("{} {} failed: {}", exchange.getRequestMethod(), exchange.getRequestURI(), e.toString());
             reply = new S3Error(500, "InternalError", e.toString()).toReply();
         }

@@ -115,19 +115,25 @@ final class Compactor implements AutoCloseable {
             busy.add(entry.key());
             jobs.add(policy.job(root, List.of(entry)));
         }
+        long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
+        int nodes = duty.cluster().state().members().size();
         if (duty.settings().compactionEnabled()) {
             List<FileEntry> free = unsettledFiles(version)
                     .filter(entry -> !busy.contains(entry.key()))
                     .toList();
-            long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
-            int nodes = duty.cluster().state().members().size();
             jobs.addAll(0, policy.plan(root, free, nodes, today, Tasks.nowMillis()));
         }
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
                 .mapToLong(MergePolicy.Job::bytes)
                 .sum();
         if (!duty.catalog().store().objects().isKnownDown()) {
-            jobs.forEach(job -> chooseWorker(job).ifPresent(worker -> start(root, job, worker)));
+            for (MergePolicy.Job job : jobs) {
+                List<MergePolicy.Job> started =
+                        running.stream().map(Running::job).toList();
+                if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)) {
+                    chooseWorker(job).ifPresent(worker -> start(root, job, worker));
+                }
+            }
         }
         oldestBasis = running.stream().mapToLong(Running::basis).min().orElse(Long.MAX_VALUE);
         boolean active = !running.isEmpty()

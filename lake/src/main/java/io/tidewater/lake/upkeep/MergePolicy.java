@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -30,6 +31,8 @@ public final class MergePolicy {
     private static final int MAX_INPUTS = 256;
     private static final int MAX_WAITING_FILES = 32;
     private static final int NODES_PER_WAITING_FILE = 4;
+    private static final int MAX_PACED_JOBS = 32;
+    private static final long MIN_PACED_BYTES = 32 << 20;
 
     /** Below this, opening a file costs more than its rows do, so all count as this size. */
     private static final long TINY_ROWS = 8_192;
@@ -95,6 +98,18 @@ public final class MergePolicy {
         activity = seen;
         jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));
         return jobs;
+    }
+
+    /**
+     * Whether a job that is due should wait for others to end. The days of a backfill come due together, and merging them all
+     * at once would take the disks from the logs. With a long queue of jobs, though, catching up matters more.
+     */
+    static boolean waitsItsTurn(Job job, int dueJobs, List<Job> running, int nodes, long today) {
+        Predicate<Job> isPaced =
+                some -> some.day() != FileEntry.UNSPLIT && some.day() < today && some.bytes() >= MIN_PACED_BYTES;
+        return dueJobs <= MAX_PACED_JOBS
+                && isPaced.test(job)
+                && running.stream().filter(isPaced).count() >= Math.ceilDiv(nodes, 2);
     }
 
     private void planGroup(Root root, List<FileEntry> group, int fanIn, long quietMillis, List<Job> jobs) {

@@ -2,6 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Cut;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
@@ -62,6 +63,24 @@ class MergePolicyTest {
     void aFewDozenSmallFilesAreMergedWithinFifteenSeconds() {
         assertThat(new MergeModel(8).run(4, 9, 900, 0).run(15, 0, 0, 0).fileCount())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void largeMergesOfPastDaysTakeTurnsUnlessManyAreDue() {
+        MergePolicy.Job past = jobOf(3, 10_000_000);
+        List<MergePolicy.Job> two = List.of(past, past);
+        assertThat(MergePolicy.waitsItsTurn(past, 14, two, 3, 9)).isTrue();
+        assertThat(MergePolicy.waitsItsTurn(past, 14, List.of(past, jobOf(9, 10_000_000)), 3, 9))
+                .isFalse();
+        assertThat(MergePolicy.waitsItsTurn(past, 14, two, 6, 9)).isFalse();
+        assertThat(MergePolicy.waitsItsTurn(past, 100, two, 3, 9)).isFalse();
+        assertThat(List.of(jobOf(3, 1_000), jobOf(9, 10_000_000), jobOf(FileEntry.UNSPLIT, 10_000_000)))
+                .noneMatch(job -> MergePolicy.waitsItsTurn(job, 14, two, 3, 9));
+    }
+
+    private static MergePolicy.Job jobOf(int day, long rows) {
+        return new MergePolicy.Job(
+                List.of(new FileEntry(Tables.file(0, 1, rows, 0, 0), day, 1, 1)), false, day, Cut.NO_FLOOR);
     }
 
     @Test
