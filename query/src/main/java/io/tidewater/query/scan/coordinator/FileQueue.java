@@ -34,6 +34,9 @@ final class FileQueue {
 
     private static final int MAX_GROWTH = 4;
 
+    /** DuckDB runs a shorter task on one thread, however many the node has. */
+    private static final double BRIEF_TASK_MICROS = 80_000;
+
     /** What a scan does with its files. */
     enum Use {
         /** Reads a few pages of each. */
@@ -46,8 +49,8 @@ final class FileQueue {
         ROLLUP
     }
 
-    /** Bounds on the bytes of files in one task, other than a lookup. */
-    record Sizes(long leastBytes, long mostBytes) {}
+    /** Bounds on the bytes of files in one task, other than a lookup, and how many tasks a node runs at once. */
+    record Sizes(long leastBytes, long mostBytes, int atOnce) {}
 
     private record Queued(FilePart part, @Nullable String helper) {}
 
@@ -55,6 +58,9 @@ final class FileQueue {
         final Deque<Queued> parts = new ArrayDeque<>();
         final String node;
         long bytes;
+
+        /** What the node reads in a brief task, going by its last one. */
+        long briefBytes;
 
         Backlog(String node) {
             this.node = node;
@@ -138,6 +144,10 @@ final class FileQueue {
         return part.fromByte() == 0 ? part.file().key() : part.file().key() + "@" + part.fromByte();
     }
 
+    int tasksAtOnce() {
+        return sizes.atOnce();
+    }
+
     synchronized Set<String> nodes() {
         return Set.copyOf(backlogs.keySet());
     }
@@ -179,7 +189,7 @@ final class FileQueue {
     }
 
     private long taskBytes(Backlog own) {
-        long evenBytes = shared ? own.bytes / TASKS_PER_QUEUE : sizes.mostBytes();
+        long evenBytes = shared ? Math.max(own.briefBytes, own.bytes / (2L * sizes.atOnce())) : sizes.mostBytes();
         return switch (use) {
             case LOOKUP -> Long.MAX_VALUE / 2;
             case STREAM -> bounded(Math.min(advisedBytes, evenBytes));
@@ -211,8 +221,12 @@ final class FileQueue {
         }
     }
 
-    synchronized void finished(List<FilePart> task, long resultBytes) {
+    /** @param micros how long the node took to read the files */
+    synchronized void finished(String node, List<FilePart> task, long resultBytes, long micros) {
         long readBytes = task.stream().mapToLong(FilePart::bytes).sum();
+        if (readBytes > 0) {
+            backlogOf(node).briefBytes = (long) (readBytes * BRIEF_TASK_MICROS / (micros + 1));
+        }
         if (use == Use.STREAM && readBytes > 0) {
             double growth = Math.min(MAX_GROWTH, (double) STREAMED_RESULT_BYTES / (resultBytes + 1));
             advisedBytes = bounded(

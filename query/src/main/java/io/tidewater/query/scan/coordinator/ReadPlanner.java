@@ -185,10 +185,12 @@ final class ReadPlanner {
     }
 
     /** A task leases its files all at once, so they must be a small part of a cache. */
-    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes) {
-        long mostBytes = Math.min(MAX_TASK_BYTES, cacheBytes / 8);
+    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes, int cores) {
+        // A rollup runs on one thread, where any other fragment takes all that a node has.
+        int atOnce = use == FileQueue.Use.ROLLUP ? Math.clamp(cores / 2, 2, 8) : 2;
+        long mostBytes = Math.min(MAX_TASK_BYTES, cacheBytes / (4L * atOnce));
         long leastBytes = use == FileQueue.Use.STREAM ? MIN_STREAMED_BYTES : MIN_TASK_BYTES;
-        return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes));
+        return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes), atOnce);
     }
 
     static FileQueue.Use useOf(Job job, ScanRequest.@Nullable Fragment fragment) {

@@ -293,7 +293,8 @@ final class Scan {
         String self = tools.node().nodeId();
         Map<String, Member> members = tools.cluster().state().members();
         FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
-        FileQueue.Sizes sizes = ReadPlanner.taskSizes(use, tools.cache().capacityBytes());
+        FileQueue.Sizes sizes = ReadPlanner.taskSizes(
+                use, tools.cache().capacityBytes(), tools.node().cores());
         if (local || parts.isEmpty()) {
             return new FileQueue(Map.of(self, parts), use, sizes);
         }

@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * one question and end on the scan's own thread. Only the others get a thread and a hedge.
  */
 final class Wave {
-    private static final int TASKS_PER_NODE = 2;
     private static final int MAX_STRAGGLERS = 6;
     private static final long PROMPT_MILLIS = 100;
 
@@ -88,7 +87,7 @@ final class Wave {
                         () -> result.hasFailed() ? null : next.apply(node, PositionRanges.EMPTY);
                 if (first != null && queue.mayHaveMoreFor(node)) {
                     threads.execute(() -> finishAll(first, more));
-                    for (int lane = 1; lane < TASKS_PER_NODE; lane++) {
+                    for (int lane = 1; lane < queue.tasksAtOnce(); lane++) {
                         threads.execute(() -> finishAll(more.get(), more));
                     }
                 } else if (first != null) {
@@ -140,7 +139,12 @@ final class Wave {
         awaited.incrementAndGet();
         try {
             ScanProtocol.End end = task.run(() -> isStraggler() ? standIns.apply(node, task.task()) : null);
-            turn.queue().finished(turn.parts(), task.deliveredBytes());
+            turn.queue()
+                    .finished(
+                            node,
+                            turn.parts(),
+                            task.deliveredBytes(),
+                            end.cold().micros());
             result.countTask(end);
             covered.add(end.covered());
         } catch (RuntimeException | Error e) {

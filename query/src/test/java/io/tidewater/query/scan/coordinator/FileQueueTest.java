@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class FileQueueTest {
     private static final long MIB = 1 << 20;
-    private static final FileQueue.Sizes SIZES = new FileQueue.Sizes(8 * MIB, 1_024 * MIB);
+    private static final FileQueue.Sizes SIZES = new FileQueue.Sizes(8 * MIB, 1_024 * MIB, 2);
     private static final List<String> NODES =
             IntStream.range(0, 24).mapToObj(number -> "n" + number).toList();
 
@@ -87,7 +87,7 @@ class FileQueueTest {
                     queue.failed(node, task);
                     assertThat(queue.take(node)).isEmpty();
                 } else {
-                    queue.finished(task, random.nextLong(40 * MIB));
+                    queue.finished(node, task, random.nextLong(40 * MIB), random.nextLong(1_000_000));
                     read.addAll(task);
                 }
             }
@@ -101,14 +101,25 @@ class FileQueueTest {
     }
 
     @Test
+    void aFastNodesTasksDoNotShrinkBelowWhatItReadsInAMoment() {
+        FileQueue queue = queueOf(files(30), Use.SUMMARY);
+        queue.shareAmong(NODES);
+        for (String node : List.of("n1", "n2")) {
+            List<FilePart> first = queue.take(node);
+            queue.finished(node, first, 0, node.equals("n1") ? 40_000 : 1_000_000);
+            assertThat(bytesOf(queue.take(node)) > bytesOf(first)).isEqualTo(node.equals("n1"));
+        }
+    }
+
+    @Test
     void aStreamStartsSmallAndItsTasksGrowOnlyWhileTheyGiveFewRows() {
         FileQueue queue = queueOf(files(30), Use.STREAM);
         List<FilePart> first = queue.take("n0");
         assertThat(bytesOf(first)).isEqualTo(SIZES.leastBytes());
-        queue.finished(first, 0);
+        queue.finished("n0", first, 0, 1_000);
         List<FilePart> second = queue.take("n0");
         assertThat(bytesOf(second)).isEqualTo(4 * SIZES.leastBytes());
-        queue.finished(second, 200 * MIB);
+        queue.finished("n0", second, 200 * MIB, 1_000);
         assertThat(bytesOf(queue.take("n0"))).isEqualTo(SIZES.leastBytes());
     }
 }

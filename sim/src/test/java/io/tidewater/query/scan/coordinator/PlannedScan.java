@@ -46,7 +46,7 @@ public final class PlannedScan {
         FileQueue queue = new FileQueue(
                 ReadPlanner.assignFiles(whole, state.members(), Set.of(), coordinator),
                 FileQueue.Use.SUMMARY,
-                ReadPlanner.taskSizes(FileQueue.Use.SUMMARY, cacheBytes));
+                ReadPlanner.taskSizes(FileQueue.Use.SUMMARY, cacheBytes, 1));
         return queue.nodes().stream()
                 .sorted()
                 .flatMap(node -> Stream.generate(() -> queue.take(node)).takeWhile(task -> !task.isEmpty()))
