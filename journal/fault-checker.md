@@ -67,6 +67,7 @@ simulated core.
 | With a 64 MiB file cache, nearly all queries timed out for two minutes after a disk was emptied | Fixed: see below |
 | A query that began in a store outage fell back on an older version, which nothing pins. The store came back, a file of that version was gone, and the query failed with `NOT_FOUND` | Fixed: a missing file is a passing failure, and the scan goes on at a newer version. It took a grace of 1 s to show |
 | A query that named no cut got `CUT_EXPIRED` when retention moved the floor while it ran. With a long retention that is any scan across midnight | Fixed: it gets `UNAVAILABLE`, which the clients retry |
+| A cut from just after an `ALTER TABLE` got `INVALID_TOKEN` on a node that had not heard of the change | Fixed: the node asks the controller first |
 | A refusal over PostgreSQL's protocol had no retry hint unless its cause gave one. HTTP had a default of its own | Fixed. It showed in the first run through that port |
 
 ### The frozen node
@@ -157,3 +158,5 @@ The later runs each had a machine of 8 cores, unless they say otherwise. From th
 | 1 | all | 4 | 325 | 153,552 | 35: the missing hint |
 | 2 | all | 6 with 5 voters, tight | 533 | 147,496 | 2: `CUT_EXPIRED` |
 | any | 16 kills, 10,000 producers | 3 | 279 | 338,214 | 1: `CUT_EXPIRED` |
+| 3 | all | 4, tight | 505 | 228,310 | 6: `CUT_EXPIRED` |
+| 11 | all | 3 | 624 | 283,233 | 3: `INVALID_TOKEN` |

@@ -33,6 +33,25 @@ public final class Tables {
                 deadline);
     }
 
+    /**
+     * The table with this version of its schema, which a cut from another node may name before this one has heard of it. If the
+     * controller does not know that version either, the table is returned as it is.
+     */
+    public CompletableFuture<TablePlacement> withSchema(long tableId, int schemaVersion, Deadline deadline) {
+        return byId(tableId, deadline)
+                .thenCompose(known -> known.definition().schema().version() >= schemaVersion
+                        ? CompletableFuture.completedFuture(known)
+                        : cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
+                            if (failure != null) {
+                                throw new TidewaterException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "This node does not know the cut's schema and cannot reach the controller",
+                                        failure);
+                            }
+                            return fresh.table(tableId);
+                        }));
+    }
+
     /** By ID if there is one, so that a namesake is never taken for the table that was meant. */
     public CompletableFuture<TablePlacement> byNameOrId(String name, @Nullable Long tableId, Deadline deadline) {
         return tableId == null ? byName(name, deadline) : byId(tableId, deadline);

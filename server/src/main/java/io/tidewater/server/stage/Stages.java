@@ -1,5 +1,6 @@
 package io.tidewater.server.stage;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -84,8 +85,14 @@ public final class Stages implements Cuts {
                 .stream()
                 .map(id -> tables.ofToken(id, deadline))
                 .toArray(CompletableFuture<?>[]::new);
+        int schemaVersion = at.stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == tableId)
+                .mapToInt(Cut::schemaVersion)
+                .max()
+                .orElse(0);
         return CompletableFuture.allOf(named)
-                .thenCompose(_ -> tables.byId(tableId, deadline))
+                .thenCompose(_ -> tables.withSchema(tableId, schemaVersion, deadline))
                 .thenCompose(table -> at.isEmpty()
                         ? chooser.latest(table, memoryOf(table), after, staleOk, deadline)
                         : chooser.exact(table, memoryOf(table), after, at, deadline));
