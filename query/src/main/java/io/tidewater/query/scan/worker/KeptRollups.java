@@ -1,5 +1,10 @@
 package io.tidewater.query.scan.worker;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import io.tidewater.core.Deadline;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -23,12 +28,18 @@ import java.util.stream.Stream;
 final class KeptRollups {
     private static final int MAX_HOT_PIECES = 32;
 
+    /** A task whose reader is slow, or whose groups are too many to keep, holds up an equal one no longer than this. */
+    private static final long MAX_TURN_WAIT_MILLIS = 5_000;
+
     private record InFile(Shape shape, StoredFile file) {}
 
     private final Cache<InFile, Answer> ofFiles;
 
     /** The newest come first. Those of tasks that ran at once may overlap. */
     private final Cache<Shape, List<Answer>> ofHotTier;
+
+    /** Those that tasks are working out now. Guarded by itself. */
+    private final Set<InFile> claimed = new HashSet<>();
 
     KeptRollups(long maxBytes) {
         ofFiles = RollupQuestion.newCache(maxBytes / 2, Duration.ofMinutes(5), Answer::weightBytes);
@@ -78,6 +89,37 @@ final class KeptRollups {
                                         .limit(MAX_HOT_PIECES)
                                         .toList());
             });
+        }
+
+        /**
+         * Does the work once no other task is rolling up any of these files in the same way, so that it can use what that one
+         * keeps. Otherwise a small node that gets a question faster than it reads a new file would never finish the first.
+         */
+        <T> T inTurn(List<StoredFile> files, Deadline deadline, Supplier<T> work) {
+            List<InFile> wanted =
+                    files.stream().map(file -> new InFile(question.shape(), file)).toList();
+            List<InFile> mine = claim(wanted, deadline.atMostMillis(MAX_TURN_WAIT_MILLIS));
+            try {
+                return work.get();
+            } finally {
+                synchronized (claimed) {
+                    mine.forEach(claimed::remove);
+                    claimed.notifyAll();
+                }
+            }
+        }
+
+        private List<InFile> claim(List<InFile> wanted, Deadline patience) {
+            synchronized (claimed) {
+                try {
+                    while (!patience.hasPassed() && wanted.stream().anyMatch(claimed::contains)) {
+                        TimeUnit.MILLISECONDS.timedWait(claimed, patience.remainingMillis());
+                    }
+                } catch (InterruptedException e) {
+                    Thread.currentThread().interrupt();
+                }
+                return wanted.stream().filter(claimed::add).toList();
+            }
         }
 
         /** Returns whether the rollup of all wanted rows of the file was at hand, and has been sent. */

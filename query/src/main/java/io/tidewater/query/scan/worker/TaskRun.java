@@ -1,5 +1,6 @@
 package io.tidewater.query.scan.worker;
 
+import java.util.function.Supplier;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -131,10 +132,16 @@ final class TaskRun {
                 0,
                 hotRows + copied.rows(),
                 microsSince(startNanos));
-        Tier cold = task.files().isEmpty()
-                ? Tier.NONE
-                : readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
+        Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
         exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
+    }
+
+    private Tier readCold() {
+        Supplier<Tier> read = () -> {
+            exchange.check();
+            return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
+        };
+        return kept == null || task.fileFilter() != null ? read.get() : kept.inTurn(task.files(), exchange.deadline(), read);
     }
 
     private PositionRanges candidatesIn(PositionRanges ranges) {
