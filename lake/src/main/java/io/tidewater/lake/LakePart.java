@@ -85,7 +85,10 @@ public final class LakePart implements AutoCloseable {
         Follower.serve(node.peers(), part.versions);
         PeerPlanners.serve(node, part.versions, part.tasks);
         node.peers()
-                .serve(NodeCatalog.PINS, (query, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
+                .fanout()
+                .serve(
+                        NodeCatalog.PINS,
+                        (query, _, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
         part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));
         hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
         cluster.subscribe(part.roles::update);

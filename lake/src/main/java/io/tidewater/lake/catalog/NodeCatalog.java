@@ -2,6 +2,8 @@ package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
@@ -9,6 +11,8 @@ import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.fanout.Codecs;
+import io.tidewater.spi.fanout.GroupMethod;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.objects.FileCache;
 import java.util.List;
@@ -38,8 +42,14 @@ public final class NodeCatalog {
     /** In rising order. */
     public record PinReport(List<Long> versions) {}
 
-    public static final Method<PinQuery, PinReport> PINS =
-            Method.of(303, "lake.pins", Method.Lane.CONTROL, PinQuery.class, PinReport.class);
+    public static final GroupMethod<PinQuery, Empty, PinReport> PINS = new GroupMethod<>(
+            303,
+            "lake.pins",
+            Method.Lane.CONTROL,
+            Codec.of(PinQuery.class),
+            Codecs.NOTHING,
+            Codec.of(PinReport.class),
+            false);
 
     private final TableStore store;
     private final FileCache files;

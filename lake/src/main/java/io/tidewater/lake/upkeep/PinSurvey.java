@@ -3,6 +3,7 @@ package io.tidewater.lake.upkeep;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.task.Tasks;
@@ -13,7 +14,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -48,27 +50,28 @@ final class PinSurvey {
     /** Blocks. Below {@code horizon}, no node will read a version that is not in the answer. */
     List<Garbage.Versions> ask(long horizon, long currentVersion) {
         NodeCatalog.PinQuery query = new NodeCatalog.PinQuery(tableId, horizon);
-        Map<Member, CompletableFuture<NodeCatalog.PinReport>> calls = new HashMap<>();
-        for (Member member : cluster.state().members().values()) {
-            if (member.state() != Member.State.GONE) {
-                calls.put(member, peers.call(member.id(), NodeCatalog.PINS, query, TIMEOUT_MILLIS));
-            }
-        }
-        if (calls.isEmpty()) {
+        Map<String, Member> members = cluster.state().members();
+        Map<String, Empty> asked = members.values().stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .collect(Collectors.toMap(Member::id, _ -> Empty.VALUE));
+        if (asked.isEmpty()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The cluster's members are not known");
         }
         Deadline deadline = Deadline.afterMillis(2 * TIMEOUT_MILLIS);
         List<Garbage.Versions> inUse = new ArrayList<>();
-        calls.forEach((member, call) -> {
-            try {
-                List<Long> versions = deadline.await(call).versions();
-                reports.put(member.id(), new Report(versions, horizon));
-                down.remove(member.id());
-                versions.forEach(version -> inUse.add(Garbage.Versions.of(version)));
-            } catch (TidewaterException e) {
-                inUse.addAll(assume(member, currentVersion));
-            }
-        });
+        peers.fanout()
+                .ask(NodeCatalog.PINS, query, asked, Deadline.afterMillis(TIMEOUT_MILLIS))
+                .forEach((id, call) -> {
+                    Member member = Objects.requireNonNull(members.get(id));
+                    try {
+                        List<Long> versions = deadline.await(call).versions();
+                        reports.put(member.id(), new Report(versions, horizon));
+                        down.remove(member.id());
+                        versions.forEach(version -> inUse.add(Garbage.Versions.of(version)));
+                    } catch (TidewaterException e) {
+                        inUse.addAll(assume(member, currentVersion));
+                    }
+                });
         return inUse;
     }
 

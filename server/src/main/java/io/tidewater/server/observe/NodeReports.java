@@ -1,22 +1,28 @@
 package io.tidewater.server.observe;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.NodeUsage;
+import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.fanout.Codecs;
+import io.tidewater.spi.fanout.Fanout;
+import io.tidewater.spi.fanout.GroupMethod;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
-import io.tidewater.spi.node.Peers;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every node's metrics, fetched on demand. */
@@ -24,19 +30,27 @@ public final class NodeReports {
     static final String CPU_SECONDS = "process_cpu_seconds_total";
     static final String RESIDENT_BYTES = "process_resident_bytes";
 
-    private static final long TIMEOUT_MILLIS = 1_000;
+    /** A frozen node is given up after a quarter of this. */
+    private static final long TIMEOUT_MILLIS = 3_000;
 
     /** Metrics by name. */
     public record Report(Map<String, Double> values) {}
 
-    private static final Method<Empty, Report> REPORT =
-            Method.of(720, "report", Method.Lane.CONTROL, Empty.class, Report.class);
+    /** Gives the metrics with these names, or all if there are none. */
+    private static final GroupMethod<List<String>, Empty, Report> REPORT = new GroupMethod<>(
+            720,
+            "report",
+            Method.Lane.CONTROL,
+            Codecs.listOf(Codecs.TEXT),
+            Codecs.NOTHING,
+            Codec.of(Report.class),
+            true);
 
-    private final Peers peers;
+    private final Fanout fanout;
     private final Cluster cluster;
 
     public NodeReports(NodeContext node, Cluster cluster) {
-        this.peers = node.peers();
+        this.fanout = node.peers().fanout();
         this.cluster = cluster;
         Metrics metrics = node.metrics();
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -47,40 +61,50 @@ public final class NodeReports {
                 "process_heap_bytes",
                 "Java heap in use",
                 () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
-        peers.serve(
+        fanout.serve(
                 REPORT,
-                (_, _) -> CompletableFuture.supplyAsync(
-                        () -> {
-                            Map<String, Double> values = new HashMap<>();
-                            metrics.all()
-                                    .forEach((name, metric) ->
-                                            values.put(name, metric.value().getAsDouble()));
-                            return new Report(values);
-                        },
-                        Thread::startVirtualThread));
+                (names, _, _) ->
+                        CompletableFuture.supplyAsync(() -> report(metrics, names), Thread::startVirtualThread));
     }
 
-    /** By node, for those that answer within a second. */
+    private static Report report(Metrics metrics, List<String> names) {
+        Map<String, Double> values = new HashMap<>();
+        metrics.all().forEach((name, metric) -> {
+            if (names.isEmpty() || names.contains(name)) {
+                values.put(name, metric.value().getAsDouble());
+            }
+        });
+        return new Report(values);
+    }
+
+    /** By node, for those that answer in time. */
     public CompletableFuture<Map<String, Report>> all() {
-        Map<String, Report> reports = new ConcurrentSkipListMap<>();
-        CompletableFuture<?>[] calls = cluster.state().members().values().stream()
+        return collect(List.of());
+    }
+
+    private CompletableFuture<Map<String, Report>> collect(List<String> names) {
+        Map<String, Empty> running = cluster.state().members().values().stream()
                 .filter(member -> member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
-                .map(member -> peers.call(member.id(), REPORT, Empty.VALUE, TIMEOUT_MILLIS)
-                        .thenAccept(report -> reports.put(member.id(), report)))
-                .toArray(CompletableFuture<?>[]::new);
+                .collect(Collectors.toMap(Member::id, _ -> Empty.VALUE));
+        Map<String, Report> reports = new ConcurrentSkipListMap<>();
+        CompletableFuture<?>[] calls =
+                fanout.ask(REPORT, names, running, Deadline.afterMillis(TIMEOUT_MILLIS)).entrySet().stream()
+                        .map(call -> call.getValue().thenAccept(report -> reports.put(call.getKey(), report)))
+                        .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(calls).handle((_, _) -> reports);
     }
 
     public CompletableFuture<NodeUsage.All> usage() {
-        return all().thenApply(reports -> new NodeUsage.All(reports.entrySet().stream()
-                .map(entry -> new NodeUsage(
-                        entry.getKey(),
-                        Math.round(entry.getValue().values().getOrDefault(CPU_SECONDS, 0.0) * 1e9),
-                        entry.getValue()
-                                .values()
-                                .getOrDefault(RESIDENT_BYTES, 0.0)
-                                .longValue()))
-                .toList()));
+        return collect(List.of(CPU_SECONDS, RESIDENT_BYTES))
+                .thenApply(reports -> new NodeUsage.All(reports.entrySet().stream()
+                        .map(entry -> new NodeUsage(
+                                entry.getKey(),
+                                Math.round(entry.getValue().values().getOrDefault(CPU_SECONDS, 0.0) * 1e9),
+                                entry.getValue()
+                                        .values()
+                                        .getOrDefault(RESIDENT_BYTES, 0.0)
+                                        .longValue()))
+                        .toList()));
     }
 
     /** Only Linux says; elsewhere it is not a number. */

@@ -1,11 +1,7 @@
 package io.tidewater.query.scan.worker;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import io.tidewater.core.Deadline;
 import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.query.filter.RowFilter;
@@ -16,9 +12,13 @@ import io.tidewater.query.scan.task.RollupQuestion.Answer;
 import io.tidewater.query.scan.task.RollupQuestion.Shape;
 import io.tidewater.query.scan.task.ScanProtocol.StoredFile;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -96,8 +96,9 @@ final class KeptRollups {
          * keeps. Otherwise a small node that gets a question faster than it reads a new file would never finish the first.
          */
         <T> T inTurn(List<StoredFile> files, Deadline deadline, Supplier<T> work) {
-            List<InFile> wanted =
-                    files.stream().map(file -> new InFile(question.shape(), file)).toList();
+            List<InFile> wanted = files.stream()
+                    .map(file -> new InFile(question.shape(), file))
+                    .toList();
             List<InFile> mine = claim(wanted, deadline.atMostMillis(MAX_TURN_WAIT_MILLIS));
             try {
                 return work.get();

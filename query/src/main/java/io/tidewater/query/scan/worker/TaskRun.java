@@ -1,6 +1,5 @@
 package io.tidewater.query.scan.worker;
 
-import java.util.function.Supplier;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -29,6 +28,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one task on a worker's thread: first its hot ranges, then its files. */
@@ -141,7 +141,9 @@ final class TaskRun {
             exchange.check();
             return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
         };
-        return kept == null || task.fileFilter() != null ? read.get() : kept.inTurn(task.files(), exchange.deadline(), read);
+        return kept == null || task.fileFilter() != null
+                ? read.get()
+                : kept.inTurn(task.files(), exchange.deadline(), read);
     }
 
     private PositionRanges candidatesIn(PositionRanges ranges) {
