@@ -31,7 +31,7 @@ phrase, and the text's length, which pieces now store. A text is read only if it
 top-N was not tried, since it rounds lengths to a byte and would disagree with `score`.
 
 The first version kept every hit that tied with the last of the best, for the sake of further sort keys. Trying it on 3 million notes of
-one shape, where all hits tie, took 5.2 s. Ties are now kept only if there is a further key.
+one shape, where all hits tie, took 5.2 s. Ties are now kept only if there is a further key, and 5 million such notes take 0.3 s.
 
 **Not done.** A phrase of two of the commonest words must read their positions in most notes, and misses the target of 100 ms on 10
 million. Indexing common pairs of words would fix that, at a cost for every note. Two `matches` in one WHERE use the index only for the first.

@@ -41,3 +41,11 @@ commits, so not all of that is due to the marks.
 
 **What is left.** Reads do not wait for partitions in the catch-up, since a backfill can take hours. A stage that stalls for longer
 than the hot window, about 1.5 s of a burst, lands there, and its reads then scan in turn until it is out.
+
+That probably happened once in the run on 10 million notes: a view's lag reached 2.8 s while the index's stayed under 121 ms, and the
+counters suggest a second of waits and then five of scans. We had no logs of it. Our guess is that slabs, which then came from an automatic
+arena, ran into the JVM's limit on direct memory. They no longer do, and entering the catch-up is now logged. The full burst has not been
+run on 10 million notes since. At 0.4 of the rate on a shared machine, 125 s had no catch-up and one scan, and a lag of 236 ms at p99.
+
+A view read takes 11 to 14 ms at the median, so the target of 20 at p99 is far off. In that last run the cut took 3.3 ms and the nodes' part
+4.7 to 6.4, with about 1.5 ms of CPU on each. Nearly half of that CPU goes to pieces and over a third to hot rows, with no single large item.
