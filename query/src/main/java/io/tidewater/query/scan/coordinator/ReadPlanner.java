@@ -2,6 +2,7 @@ package io.tidewater.query.scan.coordinator;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
@@ -24,11 +25,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which tier and which node reads what. It does no I/O and reads no clock. */
 final class ReadPlanner {
+    /** Only a leader has the index and copies of a long backlog. A follower would read all of it, and become slow itself. */
+    private static final long MAX_HEDGED_HOT_ROWS = 10_000_000;
+
     private static final long MAX_TASK_BYTES = 1L << 30;
 
     /** A task costs a few milliseconds, and one core takes ten times as long to read this much. */
@@ -152,11 +157,21 @@ final class ReadPlanner {
 
     /** Another node that can run a slow node's task, or null. Hot ranges that it lacks are left to the next round. */
     static @Nullable String standIn(String slow, Task task, List<Assignment> assignments, Map<String, Member> members) {
+        if (rowsAtLeast(task.hot()) > MAX_HEDGED_HOT_ROWS) {
+            return null;
+        }
         Stream<String> able = task.hot().isEmpty()
                 ? runningReaders(members)
                         .sorted(Rendezvous.orderFor(task.files().getFirst().key()))
                 : runningReplicas(assignments.get(task.hot().partition(0)), members);
         return able.filter(node -> !node.equals(slow)).findFirst().orElse(null);
+    }
+
+    /** Of a range that spans epochs, only the last is counted. */
+    private static long rowsAtLeast(PositionRanges ranges) {
+        return IntStream.range(0, ranges.size())
+                .mapToLong(at -> Math.min(ranges.through(at) - ranges.after(at), Position.index(ranges.through(at))))
+                .sum();
     }
 
     /** Whether reading all these files is so quick that a reader which wants only the first rows can wait for the last. */

@@ -54,10 +54,9 @@ final class TableCopies {
     }
 
     Reading open(PositionRanges wanted) {
-        if (copied.isEmpty()) {
+        if (copied.isEmpty() || !vouchFor(wanted)) {
             return new Reading(List.of(), PositionRanges.EMPTY, true);
         }
-        dropIfLost(wanted);
         synchronized (this) {
             PositionRanges ranges = wanted.intersect(copied);
             boolean all = ranges.equals(copied);
@@ -73,8 +72,7 @@ final class TableCopies {
     }
 
     PositionRanges missingOf(PositionRanges backlog) {
-        dropIfLost(backlog);
-        return backlog.minus(copied);
+        return vouchFor(backlog) ? backlog.minus(copied) : PositionRanges.EMPTY;
     }
 
     synchronized void add(ParquetFiles.Written file, HotRows rows) {
@@ -127,9 +125,11 @@ final class TableCopies {
 
     /**
      * When more disks are lost than a quorum can bear, a new epoch may start below rows that were replicated, and its ranges
-     * then span their positions. So the log must vouch for the last copied row once in each epoch.
+     * then span their positions. So the log must vouch for the last copied row once in each epoch, or all copies go.
+     *
+     * @return false if the log cannot say, because it does not have the epoch
      */
-    private void dropIfLost(PositionRanges wanted) {
+    private boolean vouchFor(PositionRanges wanted) {
         Map<Integer, Tip> doubted = new HashMap<>();
         synchronized (this) {
             for (int range = 0; range < wanted.size(); range++) {
@@ -140,17 +140,21 @@ final class TableCopies {
                 }
             }
         }
-        doubted.forEach((partition, tip) -> {
-            // The range reaches into the epoch, so that a log which has yet to hear of it cannot vouch.
-            long epochStart = Position.of(tip.epoch(), 0);
-            if (holds(partition, epochStart, false) && holds(partition, tip.position(), true)) {
+        for (Map.Entry<Integer, Tip> entry : doubted.entrySet()) {
+            int partition = entry.getKey();
+            Tip tip = entry.getValue();
+            if (!holds(partition, Position.of(tip.epoch(), 0), false)) {
+                return false;
+            }
+            if (holds(partition, tip.position(), true)) {
                 synchronized (this) {
                     tips.computeIfPresent(partition, (_, known) -> known.position() == tip.position() ? tip : known);
                 }
             } else {
                 dropAll();
             }
-        });
+        }
+        return true;
     }
 
     private boolean holds(int partition, long position, boolean asRow) {

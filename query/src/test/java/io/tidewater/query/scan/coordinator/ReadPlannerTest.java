@@ -3,13 +3,17 @@ package io.tidewater.query.scan.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.query.scan.task.ScanProtocol.Task;
 import io.tidewater.query.scan.task.Tiling;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +36,21 @@ class ReadPlannerTest {
         tiling.cover(PositionRanges.of(3, 10, 15));
         assertThatThrownBy(() -> tiling.cover(PositionRanges.of(3, 14, 20))).hasMessageContaining("3:(14, 15]");
         assertThatThrownBy(() -> tiling.cover(PositionRanges.of(3, 15, 21))).hasMessageContaining("3:(20, 21]");
+    }
+
+    @Test
+    void aLongBacklogIsNotHedgedToAFollower() {
+        List<String> replicas = List.of("a", "b");
+        List<Assignment> assignments = List.of(new Assignment(1, "a", 1, replicas, replicas));
+        Map<String, Member> members = Map.of("b", new Member("b", 1, "", "", "", Set.of(), Member.State.UP, true));
+        LongFunction<String> standInFor = rows -> ReadPlanner.standIn(
+                "a",
+                new Task(null, null, PositionRanges.of(0, 0, Position.of(3, rows)), List.of(), null, 0),
+                assignments,
+                members);
+
+        assertThat(standInFor.apply(1_000)).isEqualTo("b");
+        assertThat(standInFor.apply(50_000_000)).isNull();
     }
 
     @Test
