@@ -185,7 +185,7 @@ final class Compactor implements AutoCloseable {
                 .toList();
     }
 
-    /** The least busy query node, and among those the one that is likely to have the most of the input cached. */
+    /** The least busy query node. Among those, one that is no relay and is likely to have the most of the input cached. */
     private Optional<String> chooseWorker(MergePolicy.Job job) {
         Map<String, Long> load = running.stream()
                 .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))
@@ -203,6 +203,7 @@ final class Compactor implements AutoCloseable {
                 .map(Member::id)
                 .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !avoidedUntilMillis.containsKey(id))
                 .min(Comparator.<String>comparingLong(id -> load.getOrDefault(id, 0L))
+                        .thenComparing(duty.node().peers().fanout()::isRelay)
                         .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
                         .thenComparingInt(
                                 id -> Objects.hash(id, job.inputs().getFirst().key())));

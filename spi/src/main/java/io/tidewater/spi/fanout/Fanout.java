@@ -66,6 +66,11 @@ public final class Fanout {
         tree = tree.among(state.members().values(), committers, maxDirectNodes);
     }
 
+    /** Every query waits for such a node, so long work is better done on another. */
+    public boolean isRelay(String nodeId) {
+        return tree.isRelay(nodeId);
+    }
+
     public void publishTo(Gauges metrics) {
         traffic.publishTo(metrics);
     }

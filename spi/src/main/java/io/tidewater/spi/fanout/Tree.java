@@ -58,6 +58,10 @@ final class Tree {
         return chosen.equals(relays) ? this : new Tree(chosen);
     }
 
+    boolean isRelay(String node) {
+        return relays.contains(node);
+    }
+
     /** The first choice first, which for a relay is itself. It is empty if the node is to be called directly. */
     List<String> relaysFor(String target) {
         return relaysByTarget.computeIfAbsent(
