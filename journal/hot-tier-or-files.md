@@ -10,7 +10,7 @@ A sealed row is in two places on its leader: in the log, as it was written, and 
 longer would spare a lookup the many small files of the last few seconds, and a table with durable writes gets ten of those a second.
 
 We built that as a catalog that shows scans each table as it was 15 s ago, with `hot.window_bytes` at 1 GiB. It was removed in
-REMOVAL.
+commit `750f2e9`.
 
 | | Files, as soon as they are committed | The hot tier for 15 s more |
 |---|---|---|

@@ -28,5 +28,5 @@ So plain counts and sums run on the same Java columns:
 | Hot, 125-row batches | 52 | 51 (42) | 70 |
 | Hot, 10-row batches | 44 | 22 (22) | 28 |
 
-We had guessed at five times DuckDB's speed, and got 2.4 on files and nothing on tiny batches. Each row is still aggregated about 50
-times as the window passes over it. Keeping partial results for row groups that lie wholly inside the window has not been tried.
+We had guessed at five times DuckDB's speed, and got 2.4 on files and nothing on tiny batches. Each row was still aggregated about 50
+times as the window passed over it, until [partial results were kept](plain-queries-in-java.md).
