@@ -1,32 +1,37 @@
 # Where the CPU goes, against the floor
 
-The target is the `halyard` burst, 4M rows a second, on 8 cores. It takes about 14.5. Figures are from an idle virtual
-machine with 32 cores, and are single runs unless they have a range. Profiles are async-profiler's, from an overloaded machine
-at 0.15 to 0.3 of the rate, so they show shapes and not amounts.
+The target is the `halyard` burst, 4M rows a second, on 8 cores. It took 14.5, and now takes about 11. Figures are from an idle
+virtual machine with 32 cores, and are single runs unless they have a range.
 
 ## Floor and profile
 
 The floor is only reasoned, from 45 bytes a row, 46,500 batches a second and the assumed unit costs below. The shares are
-CPU by thread over `halyard` and then the burst, warm-ups and audits included: 1,023 CPU-seconds.
+async-profiler's, with kernel stacks, from a shared machine at 0.7 of the burst, 90 s after the nodes started. That run was held
+back by its disk, so it shows proportions. The cores are those shares of 11.
 
-| Stage | Work that cannot be avoided | Floor, cores | Measured share |
-|---|---|---|---|
-| Sockets | 900 MB/s at 4 GB/s; a read and a write for each batch, 6 µs | 0.5 | 19% |
-| Log | 540 MB/s written and checksummed at 2.5 GB/s; 0.5 µs a record on each replica; 750 fsyncs | 0.3 | 11% |
-| Sealing | A sort, and 4 ns for each of 11 values in a row | 0.2 | 5% |
-| Compaction | Two rewrites with decoding, in a long run | 0.6 | 4% |
-| Views and index | 20 ns a row; 20 µs a note | 0.2 | 6% |
-| Queries | 200 a second at 1 ms | 0.2 | 17% |
-| Store calls and other virtual threads | Signing and sending 300 MB/s | 0.2 | 8% |
-| Compiling; collecting | None once warm | 0 | 13%; 3% |
-| Threads that had ended (compilers, query pools), and the rest | | | 14% |
-| All | | 2.2 | |
+| Stage | Work that cannot be avoided | Floor, cores | Share | Cores |
+|---|---|---|---|---|
+| Producers' sockets | 180 MB/s at 4 GB/s; a read and a write for each batch, 6 µs | 0.3 | 16% | 1.7 |
+| Log and replication | 540 MB/s written and checksummed at 2.5 GB/s, and 720 through sockets; 0.5 µs a record on each replica; 750 fsyncs | 0.5 | 22% | 2.4 |
+| Sealing | A sort, and 4 ns for each of 11 values in a row | 0.2 | 7% | 0.8 |
+| Compaction | Up to two rewrites with decoding | 0.6 | 7% | 0.8 |
+| Views and index, with the nodes' part in reading them | 20 ns a row; 20 µs a note | 0.2 | 10% | 1.1 |
+| Queries | 200 a second at 1 ms | 0.2 | 11% | 1.2 |
+| Store calls, commits and other virtual threads | Signing and sending 300 MB/s | 0.2 | 12% | 1.3 |
+| Compiling; collecting | None once warm | 0 | 11%; 2% | 1.4 |
+| The rest | | | 2% | 0.3 |
+| All | | 2.2 | | 11 |
 
-Work on rows is near its floor. The distance is in work for each batch and each query: wake-ups, system calls, cache misses
-on 2,000 partitions' state, and planning. For `large` the same sums give about 0.3 CPU-seconds for a million rows, and for
-`small` 0.5. They take 1.16 and 2.05, and compiling was a quarter of all their CPU.
+**The profile is flat.** The hottest single frame is the kernel switching threads, at 5%. Three costs that the floor leaves out run
+through every stage:
 
-## Attempts
+- **Waking threads.** Switching and the scheduler's locks are 9% of all samples. A lookup alone is handed from thread to thread about ten times.
+- **Fresh pages.** Every sealed, merged or fetched byte gets a new page in the kernel's cache, which is 4.6%. The log avoids that by
+  recycling its files. We reasoned that recycled cache files would all be written to the disk, where most are now deleted first.
+- **Cold caches.** A seal costs 80 to 170 ns a row in a loop of its own, and about 230 in the burst. A lookup's file costs 25 µs in a loop
+  and 230 in a running node.
+
+## First attempts
 
 The first five were measured only together. Over three alternating runs, `halyard` went from 121,000 (112,000 to 129,000)
 to 156,000 (155,000 to 161,000) rows for each CPU-second, and `large` and `small` each took about 14% less CPU.
@@ -39,8 +44,6 @@ to 156,000 (155,000 to 161,000) rows for each CPU-second, and `large` and `small
 | Huge pages | Sealing gathers at random from arrays of megabytes | Sealing fell from 17 to 14 CPU-seconds. One cold burst with them and one without came out the same |
 | Compact object headers, no leak detection | The log's thread is bound by cache misses | Not separable; that thread fell from 25 to 22 |
 | Less inlining (`InlineSmallCode=1000`, `FreqInlineSize=150`, `MaxInlineLevel=9`) | The compiler was the largest user in short runs | Rejected. It fell from 51 to 36 CPU-seconds, other threads took more, and the rate was the same: 410,000 against 406,000 |
-
-Nothing was tried for the ack p99 of `large`, which did not move, and its cause is not known.
 
 ## The burst collapsed
 
@@ -58,14 +61,35 @@ the whole backlog, and in a backfill nearly every row is a group. That took the 
 | Filter those rows in Java before the statement | Not enough. The next run did not end within 150 s, though its host was also short of CPU |
 | Also let such lookups take turns on each coordinator | Warm, three runs of three hold the rate. Cold, nodes stay under 3.3 GiB and take 3.8M to 3.9M rows a second, but are still behind after 55 s |
 
-The loop is damped and not gone: one warm run in three had a view lag of 8.5 s. Both cold runs also dipped after 50 s. We
-suspect the kernel writing back cached files on the log's disk, and did not check.
+That damped the loop and did not end it: one warm run in three had a view lag of 8.5 s. It ended when
+[reads began to wait for a stage](reads-of-a-lagging-stage.md). Both cold runs also dipped after 50 s, which was probably
+[the disk](five-minutes-on-one-disk.md).
+
+## Second attempts
+
+Together with the work on the log and the views, these took the burst from 276,000 rows for each CPU-second, over 20 s, to about
+365,000 over several minutes. A longer run has less compiling and more merging, so the two are not quite alike. The changes
+were not timed one by one. The shares are from profiles at 0.7 of the burst, before and after. The
+compiler took 30% of the first and 11% of the second, so they are given without it.
+
+| Attempt | Before | After | |
+|---|---|---|---|
+| [Finish plain statements without DuckDB](plain-queries-in-java.md) | 9.6% | 0.9% | The engine's threads |
+| [Keep rollups by position](plain-queries-in-java.md#repeated-aggregates); verify a hot record once; bounds for more pages | 7.3% | 5.7% | Scan threads, over more files |
+| [Encode within a core's cache](own-parquet-pages.md#making-it-cache-friendly); rewrite a backfill less often | 17.5% | 16.0% | Sealing and merging. Only merges that split by day gained clearly |
+| [Read durable rows from the hot tier](hot-tier-or-files.md) | | | No gain; removed |
+| [Seal more often](hot-tier-or-files.md#the-seal-interval-against-compaction) | | | 10% worse at 1 s |
+| Send a second copy of a slow write to the store | | | For the durable ack, which waits for the slowest of a commit's five objects. It adds 2 to 3% to the requests |
 
 ## What to try next
 
-- Searches have the same loop and take no turns. Reads could wait briefly for a stage instead of scanning what it lacks.
-- A read verifies the checksum of every whole record that it pins. Under lag that was a third to a half of the scan threads' time.
-- A kept rollup of a file is not used when the catalog has passed the query's cut, which is just when queries are late.
-- The JVM's ahead-of-time cache, for the cold start.
+All of this is only reasoned about, and the savings are read from the profile.
 
-Routing by key, compressed batches and other seal intervals were not built or measured.
+| Idea | Might save |
+|---|---|
+| Run a short query on one thread, from the socket to the answer | 3% |
+| Merge each node's fresh files on that node. Two thirds of a merge's input now come back from the store. Lookups would open more files | 2% |
+| Hash and checksum a file while it is written, in place of reading it twice more | 0.7% |
+| Read the store's answers and sign its requests without the SDK's pipeline | 1% |
+
+They do not add up to the three cores that are missing. Those would have to come from the path of each small batch.
