@@ -18,7 +18,7 @@ final class ControlSettings {
             "cluster.failure_timeout",
             "1s",
             "How long a node may leave the controller unanswered before its leaderships move. A node whose process has"
-                    + " died is found out sooner.");
+                    + " died is found out sooner, and one that has been answering late gets up to eight times as long.");
     static final Setting<Long> REPLACE_AFTER = Setting.millis(
             "cluster.replace_after",
             "60s",

@@ -1,0 +1,40 @@
+# With 10,000 producers, a failover is a storm of connections
+
+**Problem.** Writes stalled under 1 s after a kill with 240 producers, and 1.6 s or more with 10,020.
+
+**Getting a baseline took most of the effort.** One generator machine dropped a fifth of its packets at 46,000 writes a
+second, which gave stalls of 10 to 40 s with no fault at all. Five generators and three nodes of 8 cores gave 0.1 to 0.3 s.
+Twelve nodes of 2 cores could not carry the load, since their tunnels took over half a core each. On one shared machine the
+disk could not.
+
+**Where the time went**, on the three nodes. The controller had a killed leader down after 0.35 to 0.45 s, and a paused node
+after 1.05 s. But the longest stalls were 1.3 to 4.2 s and 1.5 to 4.0 s, by generator.
+
+The first guess was lost SYN packets, since the stalls were near 1, 2 and 4 s. The kernel's counters showed about 15 for each
+generator, too few to explain a 99th percentile as high as the maximum. A trace of each slow producer showed instead that it
+knew the new leader after 0.3 to 0.6 s, had connected 0.2 to 1 s later, and then waited 0.5 to 2 s for the answer to its
+greeting. Netty accepts 16 connections in a turn of its loop, and that loop was serving 1,700 busy sockets.
+
+| Change | Reason |
+|---|---|
+| Accept up to 1,024 connections in a turn | Above |
+| A recovering leader holds writes for up to 1 s | Refused, they were sent again in full during the recovery, and then backed off for up to 160 ms after it |
+| The client asks another node for the route every 40 ms, without waiting for the last | It could spend 0.3 s and more on the frozen one |
+| Routes have versions | A node that had not heard yet sent producers back, and each of them reconnected twice more |
+
+Standby connections to followers would avoid the storm altogether, at three times the sockets. They were not built.
+
+The traced run had the second and third changes, but not the first, and was worse than the one before: after its second
+fault it never caught up, with replication refusing writes and the nodes' tunnels near their limit. Whether the changes, other
+new code or busier hosts caused that is not known. No run on separate machines that could carry the load had all four.
+
+## Planned moves
+
+Leaders that went back to a returned node stalled writes for up to 1.7 s on those three nodes. A cold process got 128
+partitions in its first second, the busiest table's first. Now its leaderships and replicas grow by half in each round, from two.
+
+With that rule for leaderships alone, growing from 12 to 24 one-core nodes stalled for 2.9 s, against 4.0 s before. Most
+of the traced stalls were on partitions whose leader stayed. The likely cause is that a recovery waited up to 2 s for every live
+replica, also a cold one that was busy catching up. It now goes on once the last leader and a quorum have answered. A first
+version of that made quick moves wait 331 ms for the lease of the leader before last, which a scripted test caught. The rule
+for replicas and this one were not measured on separate machines.
