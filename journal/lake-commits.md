@@ -39,6 +39,20 @@ The metadata stayed at 1.85 KB, the manifest list at 2.3 to 2.6 KB, and the stor
 of 1 s. The root varied between 8 and 47 KB, because at 400 commits a second the chain of deltas outruns a checkpointer
 that looks once a second.
 
+## Planning on a huge table, and news on a large cluster
+
+The slowest uncached day took 337 ms, against a target of 200. Half of the median was Iceberg's reader, which builds five maps for
+each file. Reading the same Avro field by field brought the median to 83 ms and the slowest of 50, the first, to 161 ms. Streaming
+every entry went from 13 s to 9.7 s, of which 6 s are the store's delay with six manifests in flight.
+
+So a plan over many manifests now goes to the query nodes, each manifest always to the same one. Besides the parallel fetches, their
+caches add up: 300 nodes hold all 730 manifests, where one holds about eight. This is tested on three nodes and was not timed.
+
+News used to carry every entry of each rewritten manifest of up to 1,024 files, and a larger one was fetched from the store by every
+node. A backfill keeps over a thousand files beside today's, so each merge of today's would have made 300 nodes fetch it, in the path of their lookups.
+News now carries new entries once, and 8 bytes for each of the others. Thirty nodes in one process, sealing the 20 files a second
+that 300 would, shared 6 commits a second of 170 ms, kept 12 to 18 tiny files in the table, and fetched no manifest.
+
 ## How long to hold a seal for others
 
 Three nodes, 10 durable writes a second at random, 90 s each:
