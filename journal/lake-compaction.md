@@ -55,6 +55,9 @@ saved; that was not measured. A benchmark that stops at the end of the burst doe
 
 - *The bug.* The newest day counted as recent, and was taken from the files that were free to merge. Whenever today's were all in a
   merge, yesterday became the newest, then the day before, one each round. The newest day now comes from the manifests.
+- *The model was too tidy.* In a real burst the old days came due well before it said. Its files were all of one size. Real ones vary,
+  so the largest was often not due, and a merge that left a file out did not wait. With uneven files the model gave 1.62 rewrites, and
+  1.07 again once the wait was judged on all the files.
 - *Merging only a node's own files* (only reasoned about) saves fetching two thirds of the input on three nodes, about 0.1 cores, and
   triples the waiting files, which costs about as much.
 - *Joining row groups without sorting* (only reasoned about) is nearly free, but a lookup then reads a page for each input for ever.

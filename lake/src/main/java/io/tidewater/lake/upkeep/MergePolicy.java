@@ -118,7 +118,7 @@ public final class MergePolicy {
                 .toList();
         for (int count = dueCount(rest, fanIn, quietMillis); count > 0; count = dueCount(rest, fanIn, quietMillis)) {
             Job job = job(root, List.copyOf(rest.subList(0, count)));
-            if (count == rest.size() && quietMillis < QUIET_MILLIS && gainsByWaiting(job)) {
+            if (quietMillis < QUIET_MILLIS && gainsByWaiting(job, job(root, rest))) {
                 return;
             }
             jobs.add(job);
@@ -135,10 +135,17 @@ public final class MergePolicy {
         }
     }
 
-    /** Whether a few more fresh files would make the results larger: those of each day, or one of the target size. */
-    private boolean gainsByWaiting(Job job) {
+    /**
+     * Whether a few more fresh files would make the results larger: those of each day, or one of the target size.
+     *
+     * @param all a merge of every file that waits, also those that are too large to be due yet
+     */
+    private boolean gainsByWaiting(Job job, Job all) {
+        if (all.bytes() > settings.targetFileBytes()) {
+            return false;
+        }
         if (job.splitByDay()) {
-            return job.inputs().size() < MAX_WAITING_FILES;
+            return all.inputs().size() < MAX_WAITING_FILES;
         }
         return job.inputs().getFirst().day() == FileEntry.UNSPLIT
                 && job.bytes() >= settings.settledBytes()

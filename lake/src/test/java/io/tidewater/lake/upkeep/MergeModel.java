@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -37,6 +38,8 @@ final class MergeModel {
     private final Map<String, FileEntry> files = new LinkedHashMap<>();
     private final Map<String, Map<Integer, Long>> rowsByDay = new HashMap<>();
     private final List<Running> running = new ArrayList<>();
+    private final Random random = new Random(1);
+    private boolean uneven;
     private int nodes = 3;
     private long nowMillis;
     private long version;
@@ -55,14 +58,21 @@ final class MergeModel {
         return this;
     }
 
+    /** As when seals are made for durable writes that come at random. */
+    MergeModel withUnevenFiles() {
+        uneven = true;
+        return this;
+    }
+
     /** Seals files at a steady rate, each with live rows and perhaps a backfill over the 14 days before. */
     MergeModel run(int seconds, double filesPerSecond, long liveRowsPerSecond, long backfillRowsPerSecond) {
         double due = 0;
         for (long endMillis = nowMillis + 1_000L * seconds; nowMillis < endMillis; nowMillis += TICK_MILLIS) {
             for (due += filesPerSecond * TICK_MILLIS / 1_000; due >= 1; due--) {
-                Map<Integer, Long> days = new TreeMap<>(Map.of(TODAY, (long) (liveRowsPerSecond / filesPerSecond)));
+                double fileSeconds = (uneven ? 0.4 + 0.6 * random.nextExponential() : 1) / filesPerSecond;
+                Map<Integer, Long> days = new TreeMap<>(Map.of(TODAY, (long) (liveRowsPerSecond * fileSeconds)));
                 for (int day = TODAY - 14; day < TODAY && backfillRowsPerSecond > 0; day++) {
-                    days.put(day, (long) (backfillRowsPerSecond / filesPerSecond / 14));
+                    days.put(day, (long) (backfillRowsPerSecond * fileSeconds / 14));
                 }
                 sealedRows += add(days, FileEntry.UNSPLIT, 0, ++version, nowMicros());
             }

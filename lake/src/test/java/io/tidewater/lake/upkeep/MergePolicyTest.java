@@ -37,7 +37,7 @@ class MergePolicyTest {
 
     @Test
     void aBackfillOfTwoWeeksIsRewrittenOnceAsItComesAndOnceMoreAfterward() {
-        MergeModel model = new MergeModel(16).run(330, 7, 300_000, 2_500_000);
+        MergeModel model = new MergeModel(16).withUnevenFiles().run(330, 7, 300_000, 2_500_000);
         assertThat(model.rewrites()).isLessThan(1.15);
         assertThat(model.recentFiles()).isLessThan(70);
         model.run(300, 0, 0, 0);
