@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -19,10 +20,13 @@ import io.tidewater.query.engine.Statement;
 import io.tidewater.query.parquet.SampleRows;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.scan.Scans;
+import io.tidewater.query.scan.task.Job;
+import io.tidewater.query.scan.task.ScanProtocol;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.testing.LoopbackNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -256,6 +261,33 @@ class ScanRecoveryTest {
         write(3, 9 << 20);
         table.seal("n1");
         assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void aTaskThatIsStartedTwiceGivesThePagesOfOneRunAndStopsTheOther() {
+        write(4, 400_000);
+        Peers peers = nodes.getFirst().network.context().peers();
+        Job job = Job.of(table.definition, new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null));
+        var order = new ScanProtocol.Order(job, null, 30_000);
+        var share = new ScanProtocol.Share(
+                new ScanProtocol.TaskId(7), PositionRanges.upTo(table.cut().positions()), List.of());
+        List<ScanProtocol.Started> runs = Stream.generate(() -> peers.fanout()
+                        .ask(ScanProtocol.START, order, "n1", share, Deadline.afterMillis(30_000))
+                        .join())
+                .limit(2)
+                .toList();
+        Function<ScanProtocol.Started, CompletableFuture<ScanProtocol.Page>> next =
+                run -> peers.call("n1", ScanProtocol.NEXT, new ScanProtocol.RunId(share.id(), run.runNumber()), 30_000);
+
+        ScanProtocol.Page page = runs.getFirst().first();
+        List<ColumnBatch> batches = new ArrayList<>(page.batches());
+        while (page.end() == null) {
+            page = next.apply(runs.getFirst()).join();
+            batches.addAll(page.batches());
+        }
+        assertEveryRowOnce(batches.stream());
+        assertThat(next.apply(runs.getLast()).handle((_, failure) -> failure).join())
+                .isInstanceOf(TidewaterException.class);
     }
 
     private void write(int rowsInEachPartition, int textBytes) {
