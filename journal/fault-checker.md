@@ -160,3 +160,5 @@ The later runs each had a machine of 8 cores, unless they say otherwise. From th
 | any | 16 kills, 10,000 producers | 3 | 279 | 338,214 | 1: `CUT_EXPIRED` |
 | 3 | all | 4, tight | 505 | 228,310 | 6: `CUT_EXPIRED` |
 | 11 | all | 3 | 624 | 283,233 | 3: `INVALID_TOKEN` |
+| 12 | all | 4, tight | 570 | 258,115 | 1: `INVALID_TOKEN` |
+| 5 | disks, kills, cuts | 3 | 939 | 285,098 | 0 |
