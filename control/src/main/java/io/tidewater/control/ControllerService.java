@@ -125,6 +125,7 @@ final class ControllerService implements AutoCloseable {
         }
         if (leadership != null) {
             leadership.handle(_ -> {});
+            leadership.yieldIfCutOff();
         } else if (!rehearsed && !voter.state().tables().isEmpty()) {
             rehearsed = true;
             ControlState state = voter.state();

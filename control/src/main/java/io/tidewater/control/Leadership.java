@@ -43,6 +43,9 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     private static final long STORE_RETRY_MILLIS = 250;
     private static final long FOUNDING_RETRY_MILLIS = 50;
 
+    /** A new leader first does what needs no store, such as failovers. */
+    private static final long YIELD_INTERVAL_MILLIS = 2_000;
+
     /** What a leadership works with. {@code thread} is the one that owns the controller, and {@code hurry} asks it for a tick. */
     record Surroundings(
             NodeContext context,
@@ -64,6 +67,7 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     private final LongAdder syncs;
     private final LongAdder syncBytes;
 
+    private long yieldedAtMillis = nowMillis();
     private volatile ControlState state;
     private volatile boolean inDoubt;
     private volatile @Nullable String storeTrouble;
@@ -129,6 +133,20 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
                 new AtomicReference<>(CompletableFuture.failedFuture(new CancellationException()));
         handle(current -> answer.set(question.apply(current)));
         return Objects.requireNonNull(answer.get());
+    }
+
+    /** Definitions and the epoch ceiling go through the leader to the store, so one that alone cannot reach it gives way. */
+    void yieldIfCutOff() {
+        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS
+                || !around.store().isKnownDown()
+                || !isIn(Member.State.LEAVING, around.context().nodeId())) {
+            return;
+        }
+        yieldedAtMillis = nowMillis();
+        voters.stream()
+                .filter(voter -> isIn(Member.State.UP, voter))
+                .findFirst()
+                .ifPresent(around.voter()::yieldTo);
     }
 
     /** Adds why the store is not answering, if it is not. */
@@ -232,6 +250,11 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public void editStored(long requestId, @Nullable Problem refusal) {
         around.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
+    }
+
+    private boolean isIn(Member.State wanted, String nodeId) {
+        Member member = state.members().get(nodeId);
+        return member != null && member.state() == wanted;
     }
 
     private void settle() {

@@ -77,6 +77,19 @@ class DefinitionsTest extends ClusterFixture {
     }
 
     @Test
+    void aLeaderThatAloneCannotReachTheStoreGivesWay() {
+        startWithTable();
+        String cutOff = nodes.leader();
+        nodes.cutFromStore.add(cutOff);
+        nodes.part(cutOff).reportImpaired(true);
+
+        await("another voter leads", () -> nodes.votersOtherThan(cutOff).contains(String.valueOf(nodes.leader())));
+
+        get(nodes.cluster(nodes.votersOtherThan(cutOff).getFirst()).createTable(Tables.table(12, "notes", 3), soon()));
+        assertThat(nodes.catalog.definitions).containsKey(12L);
+    }
+
+    @Test
     void aDefinitionThatTheCatalogRefusesHoldsNothingUp() {
         startWithTable();
         nodes.catalog.failure = ErrorCode.INVALID_SQL;

@@ -6,10 +6,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.LoopbackNode;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -19,6 +22,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +47,9 @@ final class TestCluster implements AutoCloseable {
     final FakeCatalog catalog = new FakeCatalog();
     /** By node, the incarnation of the logs that it pretends to have. */
     final Map<String, Long> logs = new ConcurrentHashMap<>();
+
+    /** Nodes that alone cannot reach the store. */
+    final Set<String> cutFromStore = ConcurrentHashMap.newKeySet();
 
     private final Path root;
     private final Map<String, String> settings = new HashMap<>();
@@ -86,8 +93,8 @@ final class TestCluster implements AutoCloseable {
         long runId = node.context().runId();
         Member self =
                 new Member(id, runId, node.address(), "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
-        ControlPart part =
-                ControlPart.start(node.context(), self, store, () -> catalog, () -> logs.getOrDefault(id, 0L));
+        ControlPart part = ControlPart.start(
+                node.context(), self, storeAsSeenBy(id), () -> catalog, () -> logs.getOrDefault(id, 0L));
         part.cluster().subscribe(state -> {
             logs.put(id, state.incarnation());
             part.cluster().activate(Tables.awaitingActivation(state, runId));
@@ -184,6 +191,21 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() {
         killAll();
+    }
+
+    private ObjectStore storeAsSeenBy(String id) {
+        MemoryObjectStore unreachable = new MemoryObjectStore();
+        unreachable.setDown(true);
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
+                    try {
+                        return method.getName().equals("at")
+                                ? self
+                                : method.invoke(cutFromStore.contains(id) ? unreachable : store, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
     }
 
     private int port(String id) {

@@ -44,6 +44,9 @@ public final class Voter implements AutoCloseable {
     private static final Method<Empty, Standing> STANDING =
             Method.of(111, "voter's standing", Method.Lane.CONTROLLER, Empty.class, Standing.class);
 
+    private static final Method<Empty, Empty> TAKE_OVER =
+            Method.of(113, "take over", Method.Lane.CONTROLLER, Empty.class, Empty.class);
+
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
     private static final long REOPEN_MILLIS = 5_000;
@@ -80,6 +83,7 @@ public final class Voter implements AutoCloseable {
 
     private volatile @Nullable RaftMember member;
     private volatile String trouble = "this voter to read its log";
+    private volatile @Nullable String yielding;
     private volatile boolean closed;
 
     public Voter(NodeContext context, List<String> voters, long snapshotEvery, Runnable onRoleChange) {
@@ -99,6 +103,11 @@ public final class Voter implements AutoCloseable {
         peers.serve(
                 LeaderWatch.PROBE,
                 (doubt, _) -> CompletableFuture.completedFuture(leaderWatch.hasLost(doubt.leader())));
+        peers.serve(TAKE_OVER, (_, from) -> {
+            yielding = from;
+            alarm.release();
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
         peers.serve(PeersRpc.RAFT, (message, _) -> receive(message));
         peers.onDisconnect(nodeId -> {
             if (nodeId.equals(leader())) {
@@ -163,6 +172,11 @@ public final class Voter implements AutoCloseable {
     public CompletableFuture<Boolean> propose(byte[] change) {
         RaftMember current = member;
         return current == null ? CompletableFuture.completedFuture(false) : current.propose(change);
+    }
+
+    /** Asks another voter to stand for election. If this one only stepped down, it would be the first to stand again. */
+    public void yieldTo(String voter) {
+        peers.call(voter, TAKE_OVER, Empty.VALUE, ASK_MILLIS);
     }
 
     @Override
@@ -263,6 +277,11 @@ public final class Voter implements AutoCloseable {
         if (leader == null || leader.equals(self)) {
             awaitAlarm(LeaderWatch.PERIOD_MILLIS);
             return;
+        }
+        if (leader.equals(yielding)) {
+            yielding = null;
+            LOG.info("The controller's leader {} gives way, so {} stands for election", leader, self);
+            current.succeed(leader);
         }
         boolean late = leaderWatch.look(leader);
         if (leaderWatch.hasLost(leader) && shouldSucceed(leader, current) && !closed) {
