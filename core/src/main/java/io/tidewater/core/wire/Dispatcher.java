@@ -125,12 +125,7 @@ public final class Dispatcher<C> {
         private void greet(ChannelHandlerContext context, ByteBuf payload) {
             if (caller == null) {
                 Hello hello = decode(Hello.METHOD, payload);
-                if (hello.protocolVersion() != Hello.PROTOCOL_VERSION) {
-                    throw new TidewaterException(
-                            ErrorCode.INVALID_REQUEST,
-                            "This node speaks protocol %d, not %d"
-                                    .formatted(Hello.PROTOCOL_VERSION, hello.protocolVersion()));
-                }
+                hello.requireKnownVersion();
                 Doorway.requireTls(context.channel());
                 C admitted = admit.apply(hello);
                 fromNode = hello.nodeId() != null;

@@ -1,5 +1,7 @@
 package io.tidewater.core.wire;
 
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,20 +16,33 @@ public record Hello(
         @Nullable String nodeId,
         @Nullable String secret,
         Method.@Nullable Lane lane) {
-    public static final int PROTOCOL_VERSION = 1;
+    private static final int CLIENT_VERSION = 1;
+
+    /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
+    private static final int NODE_VERSION = 2;
 
     static final Method<Hello, Empty> METHOD = Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class);
 
     public static Hello ofClient(@Nullable String key) {
-        return new Hello(PROTOCOL_VERSION, null, key, null);
+        return new Hello(CLIENT_VERSION, null, key, null);
     }
 
     public static Hello ofNode(String nodeId, @Nullable String secret) {
-        return new Hello(PROTOCOL_VERSION, nodeId, secret, null);
+        return new Hello(NODE_VERSION, nodeId, secret, null);
     }
 
     public Hello forLane(Method.Lane chosen) {
         return new Hello(protocolVersion, nodeId, secret, chosen);
+    }
+
+    void requireKnownVersion() {
+        int known = nodeId == null ? CLIENT_VERSION : NODE_VERSION;
+        if (protocolVersion != known) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "This node speaks protocol %d to %s, not %d"
+                            .formatted(known, nodeId == null ? "clients" : "nodes", protocolVersion));
+        }
     }
 
     @Override
