@@ -76,7 +76,7 @@ final class CutChooser {
                                 new Cut(
                                         definition.id(),
                                         positions,
-                                        definition.schema().version(),
+                                        Math.max(definition.schema().version(), gathering.schemaVersion),
                                         floor),
                                 behind.stream()
                                         .sorted()
@@ -176,6 +176,9 @@ final class CutChooser {
 
         private int answers;
 
+        /** ALTER TABLE does not wait for a node that is paused or cut off, so the leaders may know better than this one. */
+        private volatile int schemaVersion;
+
         Gathering(long tableId, long[] start, List<Token.Mark> marks, Deadline deadline) {
             this.tableId = tableId;
             this.positions = start;
@@ -212,6 +215,7 @@ final class CutChooser {
 
         private synchronized List<Integer> take(StageProtocol.Replicated answer, List<Integer> asked) {
             answers++;
+            schemaVersion = Math.max(schemaVersion, answer.schemaVersion());
             for (int index = 0; index < answer.partitions().length; index++) {
                 int partition = answer.partitions()[index];
                 givenBy[partition] = answers;

@@ -93,7 +93,9 @@ final class LeaderFigures {
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
         return sources.logs().prove(tableId).thenApply(led -> {
-            var answer = new StageProtocol.Replicated(new int[led.size()], new long[led.size()]);
+            TablePlacement table = cluster.state().tables().get(tableId);
+            int schemaVersion = table == null ? 0 : table.definition().schema().version();
+            var answer = new StageProtocol.Replicated(schemaVersion, new int[led.size()], new long[led.size()]);
             for (int index = 0; index < led.size(); index++) {
                 answer.partitions()[index] = led.get(index).partition();
                 answer.positions()[index] = led.get(index).replicated();

@@ -23,8 +23,8 @@ final class StageProtocol {
         static final After NOTHING = new After(List.of(), 0);
     }
 
-    /** The replicated positions that a leader can prove. */
-    record Replicated(int[] partitions, long[] positions) {}
+    /** The replicated positions that a leader can prove, and the newest schema that it has heard of. */
+    record Replicated(int schemaVersion, int[] partitions, long[] positions) {}
 
     /** One stage on one leader, in the order of {@link Figures#partitions}. */
     record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {}
@@ -46,14 +46,15 @@ final class StageProtocol {
 
     private static final Codec<Replicated> REPLICATED = Codecs.of(
             (answer, out) -> {
-                out.ensureWritable(12 * answer.partitions().length);
+                out.writeInt(answer.schemaVersion()).ensureWritable(12 * answer.partitions().length);
                 for (int index = 0; index < answer.partitions().length; index++) {
                     out.writeInt(answer.partitions()[index]).writeLong(answer.positions()[index]);
                 }
             },
             in -> {
+                int schemaVersion = in.readInt();
                 int count = in.readableBytes() / 12;
-                Replicated answer = new Replicated(new int[count], new long[count]);
+                Replicated answer = new Replicated(schemaVersion, new int[count], new long[count]);
                 for (int index = 0; index < count; index++) {
                     answer.partitions()[index] = in.readInt();
                     answer.positions()[index] = in.readLong();
