@@ -26,7 +26,8 @@ was also shorter of CPU.
 
 What was left came at 160 s. All fourteen days of the backfill had reached a hundred files together, and six merges of them ran at
 once. The disk went from 800 to 1,270 MB/s. Such merges now take turns, one for every two nodes. We also thought of giving each day its
-own threshold, but that would not help when a backfill ends and all its days go quiet together.
+own threshold, but that would not help when a backfill ends and all its days go quiet together. They had also come due too early:
+seals of uneven size slipped past the rule that a split by day waits for 32 files. That is fixed as well.
 
 **A wrong turn.** The kernel's count of bytes written by each process said that the log wrote twice what it was given. The disk's own
 count showed no such thing. We take it that a large page is counted whole each time a few bytes of it are dirtied.
