@@ -170,27 +170,34 @@ public final class Fanout {
                     call, attempt == 1 ? Math.min(HEDGE_MILLIS, silenceMillis) : silenceMillis, carried);
         }
 
-        /** The last attempt is direct, so that no number of failed relays can hide a healthy node. */
         private void reroute(Call call, int attempt, CompletableFuture<R> answer) {
             traffic.reroutes.increment();
-            Link relay = attempt == MAX_ATTEMPTS ? null : relayFor(call.target());
+            Link relay = relayFor(call.target());
             (relay == null ? links.inTree(call.target()) : relay)
                     .enqueue(outgoing(call, relay == null ? MAX_ATTEMPTS : attempt, answer));
             links.watch();
         }
 
-        /** Null if the node is to be called directly. */
+        /**
+         * Null if the node is to be called directly. Relays that are only slow are no reason for that: when all are, direct
+         * calls would connect every node to every other.
+         */
         private @Nullable Link relayFor(String node) {
+            Link slow = null;
             for (String relay : tree.relaysFor(node)) {
                 if (relay.equals(self)) {
                     return null;
                 }
                 Link link = links.inTree(relay);
-                if (!link.isSuspect()) {
+                if (link.isBroken()) {
+                    continue;
+                }
+                if (!link.isSlow()) {
                     return link;
                 }
+                slow = slow == null ? link : slow;
             }
-            return null;
+            return slow;
         }
     }
 }

@@ -48,7 +48,8 @@ final class Link {
     private final Set<Bundle> open = ConcurrentHashMap.newKeySet();
     private volatile long quietSinceNanos;
     private volatile @Nullable Probe probe;
-    private volatile Deadline suspectUntil = Deadline.afterMillis(0);
+    private volatile Deadline slowUntil = Deadline.afterMillis(0);
+    private volatile Deadline brokenUntil = slowUntil;
 
     // Guarded by this.
     private List<Outgoing> waiting = new ArrayList<>();
@@ -65,9 +66,14 @@ final class Link {
         this.traffic = traffic;
     }
 
-    /** Whether the neighbour has lately failed a call. */
-    boolean isSuspect() {
-        return !suspectUntil.hasPassed();
+    /** Whether the neighbour has lately used up a call's patience. */
+    boolean isSlow() {
+        return !slowUntil.hasPassed();
+    }
+
+    /** Whether its connection has lately failed. */
+    boolean isBroken() {
+        return !brokenUntil.hasPassed();
     }
 
     /** Sends the calls now, as one message. */
@@ -195,7 +201,7 @@ final class Link {
             for (Outgoing outgoing : calls) {
                 if (outgoing.silenceMillis() < silentMillis
                         && !outgoing.answer().isDone()) {
-                    suspectUntil = Deadline.afterMillis(SUSPECT_MILLIS);
+                    slowUntil = Deadline.afterMillis(SUSPECT_MILLIS);
                     outgoing.answer()
                             .completeExceptionally(
                                     Problem.of(ErrorCode.UNAVAILABLE, "Node %s stopped answering".formatted(neighbour))
@@ -233,7 +239,7 @@ final class Link {
         private void fail(Throwable failure) {
             open.remove(this);
             if (!deadline.hasPassed()) {
-                suspectUntil = Deadline.afterMillis(SUSPECT_MILLIS);
+                brokenUntil = Deadline.afterMillis(SUSPECT_MILLIS);
             }
             calls.forEach(outgoing -> outgoing.answer().completeExceptionally(failure));
         }

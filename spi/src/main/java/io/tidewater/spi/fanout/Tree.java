@@ -69,7 +69,6 @@ final class Tree {
                 _ -> relays.stream()
                         .sorted(Comparator.comparing((String relay) -> !relay.equals(target))
                                 .thenComparing(byWeightFor(target)))
-                        .limit(3)
                         .toList());
     }
 

@@ -111,6 +111,19 @@ class FanoutTest {
     }
 
     @Test
+    void theOthersAreReachedWhenEveryRelayIsDead() {
+        Tree tree = Tree.DIRECT.among(membersOf(IDS, _ -> Member.State.UP), Set.of(), 8);
+        Set<String> relays =
+                IDS.stream().filter(id -> tree.isRelay(id) && !id.equals(ASKER)).collect(Collectors.toSet());
+        relays.parallelStream().forEach(id -> node(id).close());
+        // A call tries three relays, so the first question finds the dead ones and the second goes round them all.
+        echo(Function.identity())
+                .values()
+                .forEach(answer -> answer.handle((_, _) -> "").join());
+        assertEchoes(echo(Function.identity()), relays);
+    }
+
+    @Test
     void aFrozenRelayCostsOnlyItsOwnAnswer() {
         String relay = someRelay();
         node(ASKER).context().peers().call(relay, FREEZE, Empty.VALUE, 30_000);
