@@ -163,23 +163,36 @@ final class Scan {
         }
     }
 
-    /** Nothing tells which positions a file holds, so one that cannot be read costs the whole round. */
     private void readRoundOrWindow(TableVersion version, int attempt, long startNanos) {
+        TidewaterException failure = tryRound(version, attempt, startNanos);
+        if (failure != null
+                && (!failure.code().isTransient()
+                        || deadline.hasPassed()
+                        || (!readWindow(version) && !isReplaced(version)))) {
+            throw failure;
+        }
+    }
+
+    /**
+     * Nothing tells which positions a file holds, so one that cannot be read costs the whole round.
+     *
+     * @return null, or why the round was thrown away. It fails instead if some of its rows have been passed on
+     */
+    private @Nullable TidewaterException tryRound(TableVersion version, int attempt, long startNanos) {
         rows.release();
         rows = new Holdback(tools.holdbackBytes(), null, result::put);
         PositionRanges before = tiling.unread();
         try {
             readRound(version, attempt, startNanos);
+            return null;
         } catch (TidewaterException e) {
-            if (!e.code().isTransient() || rows.hasPassedOn() || deadline.hasPassed()) {
+            if (rows.hasPassedOn()) {
                 throw e;
             }
             result.check();
             rows.close();
             tiling = new Tiling(before);
-            if (!readWindow(version) && !isReplaced(version)) {
-                throw e;
-            }
+            return e;
         }
     }
 
@@ -207,13 +220,7 @@ final class Scan {
             return true;
         }
         try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
-            if (older != null) {
-                readRound(older, 0, System.nanoTime());
-            }
-            return older != null;
-        } catch (TidewaterException e) {
-            result.check();
-            return false;
+            return older != null && tryRound(older, 0, System.nanoTime()) == null;
         }
     }
 

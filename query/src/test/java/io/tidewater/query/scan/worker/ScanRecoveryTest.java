@@ -103,17 +103,34 @@ class ScanRecoveryTest {
     void aScanWhoseFilesAreCollectedGoesOnAtANewerVersion() {
         write(10, 10);
         table.seal("n1");
+        collectOnceReplaced(Set.of(table.version(0).files().getFirst().key()));
+        assertEveryRowOnce(scan());
+    }
+
+    @Test
+    void anOlderVersionThatIsOnlyPartlyReadableAddsNoRows() {
+        write(10, 10);
+        table.seal("n1");
+        write(10, 10);
+        table.seal("n2");
+        String secondSealed = table.version(0).files().getLast().key();
+        table.compact(Cut.NO_FLOOR);
+        collectOnceReplaced(
+                Set.of(secondSealed, table.version(0).files().getFirst().key()));
+        assertEveryRowOnce(scan());
+    }
+
+    /** The table gets a newer version just after the scan has pinned its own. */
+    private void collectOnceReplaced(Set<String> keys) {
         AtomicBoolean merged = new AtomicBoolean();
-        Set<String> collected = Set.of(table.version(0).files().getFirst().key());
         nodes.forEach(node -> {
-            node.cache.collected = collected;
+            node.cache.collected = keys;
             node.cache.beforeOpen = () -> {
                 if (!merged.getAndSet(true)) {
                     table.compact(Cut.NO_FLOOR);
                 }
             };
         });
-        assertEveryRowOnce(scan());
     }
 
     @Test
