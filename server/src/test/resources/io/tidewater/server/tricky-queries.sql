@@ -161,3 +161,53 @@ SELECT DISTINCT g FROM facts WHERE k = 3 AND ts >= '2026-03-26'
 SELECT s, count(*) AS c, sum(big), min(r) FROM facts GROUP BY s ORDER BY c DESC, s LIMIT 4
 SELECT count(*), sum(n), max(x) FROM vacant
 SELECT g, sum(n), sum(big) FROM hourly WHERE hour >= '2026-03-27' GROUP BY g
+SELECT a_1 FROM (SELECT id AS a, n AS a, g AS a_1 FROM facts WHERE k = 3)
+SELECT "a:1" FROM (SELECT id AS a, n AS a, g AS "a:1" FROM facts WHERE k = 3)
+SELECT id FROM (SELECT id, n AS ID, g AS id_1 FROM facts WHERE k = 3) WHERE id_1 > 0
+SELECT "count_star()" FROM (SELECT count(*), max(id) AS "count_star()" FROM facts WHERE k = 3 AND ts >= '2026-03-26')
+SELECT date_trunc('day', ts), date_trunc('DAY', tz), count(*), min(ts), max(d), sum(m), min(m) FROM facts GROUP BY 1, 2
+SELECT date_trunc('day', ts) AS day, count(*) FROM events WHERE ts >= '1966-03-26' GROUP BY 1 ORDER BY 1 DESC NULLS FIRST LIMIT 3
+SELECT date_trunc('minute', ts), sum(n) FROM events WHERE ts < '1970-01-01' GROUP BY 1
+SELECT date_trunc('day', d), count(*) FROM facts GROUP BY 1
+SELECT m, d, count(*), count(b) FROM facts GROUP BY m, d
+SELECT big, count(*) FROM facts GROUP BY big ORDER BY big DESC LIMIT 7
+SELECT count(*) FROM facts WHERE ts > '2026-03-27 00:00:00.0000005'
+SELECT count(*) FROM facts WHERE ts >= '2026-03-27 00:00:00.0000005'
+SELECT count(*) FROM facts WHERE ts >= '2026-03-26 23:59:59.9999999' AND ts <= '2026-03-27 00:04:59.9999999'
+SELECT count(*) FROM facts WHERE ts <= TIMESTAMP '2026-03-26 23:59:59.9999999'
+SELECT count(*) FROM facts WHERE ts >= TIMESTAMP_NS '2026-03-27 00:00:00.0000005'
+SELECT count(*) FROM facts WHERE ts <= CAST('2026-03-26 23:59:59.6' AS TIMESTAMP(0))
+SELECT count(*) FROM facts WHERE d >= '2026-03-27 12:00' AND d < '2026-03-29 12:00'
+SELECT count(*) FROM facts WHERE d > '2026-03-27 12:00' AND d <= DATE '2026-03-29' + INTERVAL 1 HOUR
+SELECT count(*) FROM facts WHERE d BETWEEN '2026-03-27 12:00' AND TIMESTAMP '2026-03-29'
+SELECT count(*) FROM facts WHERE ts BETWEEN '2026-03-27 12:00' AND DATE '2026-03-29'
+SELECT count(*) FROM facts WHERE ts IN ('2026-03-27 12:00', DATE '2026-03-29')
+SELECT count(*) FROM facts WHERE n BETWEEN '2' AND 7
+SELECT count(*) FROM facts WHERE n BETWEEN 7 AND 2
+SELECT count(*) FROM facts WHERE n >= 3 AND n <= 3 AND n IN (3, 4, 3) AND g < 99999999999
+SELECT count(*) FROM facts WHERE n > 2.0 AND n < 9.
+SELECT count(*) FROM facts WHERE big = 9223372036854775805 OR big = 9223372036854775806
+SELECT count(*) FROM facts WHERE big IN (9223372036854775805, 1e0)
+SELECT count(*) FROM facts WHERE big >= CAST(9223372036854775805 AS DECIMAL(19,0))
+SELECT count(*) FROM facts WHERE big >= 9223372036854775808 - 3
+SELECT count(*) FROM facts WHERE s IN ('', 'é', 'OIL') AND u = '00000000-0000-0000-FFFF-FFFFFFFFFFFF'
+SELECT count(*) FROM facts WHERE s = CAST(10 AS TEXT)
+SELECT count(*) FROM facts WHERE n = true
+SELECT count(*) FROM facts WHERE tz >= '2026-03-27 02:00:00+02' AND ts >= '2026-03-27 02:00:00+02'
+SELECT count(*) FROM facts WHERE ts >= TIMESTAMPTZ '2026-03-27 02:00:00+02' AND tz < 'infinity' AND d > '-infinity'
+SELECT count(*) FROM facts WHERE ts >= TIMESTAMP '2026-03-28' - INTERVAL '1 day' + INTERVAL '90' MINUTE
+SELECT count(*) FROM facts WHERE ts >= TIMESTAMP '2026-03-27 24:00:00'
+SELECT count(*) FROM facts WHERE ts < DATE '2026-03-28' - 1
+SELECT sum(c), count(*), min(c) FROM (SELECT g, count(*) AS c FROM facts GROUP BY g) WHERE c > 100 AND g <= 6
+SELECT sum(t), count(t) FROM (SELECT g, sum(big) AS t FROM facts GROUP BY g)
+SELECT s, count(*) FROM (SELECT s, ok, count(*) FROM facts GROUP BY s, ok) GROUP BY s ORDER BY s DESC
+SELECT min(r), max(r), min(x), sum(x), min(m), max(ts) FROM facts WHERE k IN (1, 2, 3) AND ts >= '2026-03-26' GROUP BY ok ORDER BY 3, 1
+SELECT g, g, count(*) FROM facts WHERE k = 3 AND ts >= '2026-03-26' GROUP BY g, g
+SELECT count(*) AS g FROM facts WHERE k = 3 AND ts >= '2026-03-26' GROUP BY g ORDER BY g DESC LIMIT 1
+SELECT CAST(id AS BIGINT), n AS id FROM facts WHERE k = 3 ORDER BY id NULLS FIRST, 1 LIMIT 4
+SELECT facts.id, n FROM facts WHERE k = 3 ORDER BY "id" DESC LIMIT 4
+SELECT CAST(s AS VARCHAR(1)), CAST(r AS FLOAT), CAST(m AS NUMERIC(12,2)) FROM facts WHERE k = 3
+SELECT id FROM facts WHERE k = 3 ORDER BY id LIMIT '3'
+SELECT id FROM facts WHERE k = 3 ORDER BY id OFFSET 20
+SELECT hour, g, n, big FROM hourly WHERE g IN (1, 2) AND hour > '2026-03-27 03:30' AND hour <= '2026-03-27 09:30' ORDER BY hour DESC, g LIMIT 5
+SELECT "1" FROM (SELECT 1, k AS "1" FROM facts) WHERE "1" = 1

@@ -92,13 +92,12 @@ final class InnerFilters {
         if (inner.items().equals(List.of(Item.of(Expr.Star.ALL))) && inner.from() instanceof Relation.Table) {
             return scope.resolveAll(Expr.Name.of(wanted));
         }
-        // A repeated name gets a suffix, which could take the place of a later column's own name.
-        if (wanted.matches(".*[_:]\\d+")
+        if (!Scope.keepTheirNames(inner.items().stream().map(Item::columnName).toList())
                 || inner.items().stream().anyMatch(item -> item.value().contains(Expr.Star.class::isInstance))) {
             return Optional.empty();
         }
         return inner.items().stream()
-                .filter(item -> nameOf(item).equalsIgnoreCase(wanted))
+                .filter(item -> item.columnName().equalsIgnoreCase(wanted))
                 .findFirst()
                 .map(Item::value)
                 .filter(value -> value instanceof Expr.Name column && !isAlsoAlias(column, inner))
@@ -109,11 +108,5 @@ final class InnerFilters {
         return select.items().stream()
                 .anyMatch(item -> item.name().equalsIgnoreCase(column.path().getLast())
                         && !item.value().equals(column));
-    }
-
-    private static String nameOf(Item item) {
-        return item.name().isEmpty() && item.value() instanceof Expr.Name name
-                ? name.path().getLast()
-                : item.name();
     }
 }

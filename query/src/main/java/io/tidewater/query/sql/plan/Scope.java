@@ -7,8 +7,10 @@ import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.Relation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -101,6 +103,20 @@ final class Scope {
         }
         return Optional.of(expr.rewrite(
                 node -> node instanceof Expr.Name name ? meaning.apply(name).orElseThrow() : node));
+    }
+
+    /**
+     * Whether a subquery's columns surely go by these names, of which some may be empty. DuckDB gives a repeated name a suffix,
+     * and names an expression after its text. Either can take the place of a later column's own name.
+     */
+    static boolean keepTheirNames(List<String> names) {
+        List<String> given = names.stream()
+                .filter(name -> !name.isEmpty())
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .toList();
+        return Set.copyOf(given).size() == given.size()
+                && (given.size() == names.size()
+                        || given.stream().allMatch(name -> name.matches("(?!null$)[a-z_]\\w*")));
     }
 
     Source source(Relation.Table member) {

@@ -122,14 +122,17 @@ final class StepPlanner {
         steps.add(new Step.Project(values));
         return IntStream.range(0, items.size())
                 .mapToObj(index -> Step.columnAt(
-                        index, nameOf(items.get(index)), values.get(index).type()))
+                        index, items.get(index).columnName(), values.get(index).type()))
                 .toList();
     }
 
     private Rows addFrom(Relation from) {
         if (from instanceof Relation.Derived(Query query, Relation.Alias alias)) {
             NotPushable.unless(query.limit().equals(Query.Limit.NONE));
-            return new Rows(nameOf(alias), addBlock(query), false);
+            List<Column> given = addBlock(query);
+            NotPushable.unless(
+                    Scope.keepTheirNames(given.stream().map(Column::name).toList()));
+            return new Rows(nameOf(alias), given, false);
         }
         if (!(from instanceof Relation.Table table) || !table.path().equals(List.of(read.input()))) {
             throw new NotPushable();
@@ -224,7 +227,7 @@ final class StepPlanner {
         }
         if (key instanceof Expr.Name(List<String> path) && path.size() == 1) {
             int[] named = IntStream.range(0, items.size())
-                    .filter(index -> isSameName(nameOf(items.get(index)), path.getFirst()))
+                    .filter(index -> isSameName(items.get(index).columnName(), path.getFirst()))
                     .toArray();
             // DuckDB names any other item after its text, which has a parenthesis.
             NotPushable.unless(named.length <= 1 && !path.getFirst().contains("("));
@@ -240,12 +243,6 @@ final class StepPlanner {
     private static boolean holds(String sqlType, ColumnType type) {
         return TypeNames.stored(sqlType).equals(Optional.of(type))
                 || (sqlType.equals("HUGEINT") && type.equals(Partials.WIDE_INTEGER));
-    }
-
-    private static String nameOf(Item item) {
-        return item.name().isEmpty() && item.value() instanceof Expr.Name name
-                ? name.path().getLast()
-                : item.name();
     }
 
     private static String nameOf(Relation.Alias alias) {

@@ -14,4 +14,11 @@ public record Item(Expr value, String name) {
                 .map(item -> new Item(change.apply(item.value), item.name))
                 .toList();
     }
+
+    /** The name that a select item's column has, or empty if DuckDB makes one up. */
+    public String columnName() {
+        return name.isEmpty() && value instanceof Expr.Name column
+                ? column.path().getLast()
+                : name;
+    }
 }
