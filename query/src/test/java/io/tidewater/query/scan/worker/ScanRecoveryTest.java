@@ -234,9 +234,13 @@ class ScanRecoveryTest {
     @Test
     void aStreamWhoseLaterRowsCannotBeHadEndsInAnError() {
         writeOneFileOfManyRowGroups();
+        // Three nodes could fetch the whole file before the first row is read. One alone waits for the reader.
+        nodes.get(0).cache.beforeOpen = thaw::join;
+        nodes.get(2).cache.beforeOpen = thaw::join;
         BatchStream result = scan();
         assertThat(result.next()).isNotNull();
         nodes.forEach(node -> node.cache.storeDown = true);
+        thaw.complete(null);
         nodes.remove(1).close();
         assertThat(catchThrowableOfType(TidewaterException.class, result::drain).code())
                 .isEqualTo(ErrorCode.UNAVAILABLE);
