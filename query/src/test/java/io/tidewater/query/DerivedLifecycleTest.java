@@ -143,22 +143,23 @@ class DerivedLifecycleTest {
         assertThat(table.queriedRows).hasValue(0);
     }
 
-    /** The second node has many pages more to send than the first, so it is cut off in the middle of a piece. */
+    /** The second node has many pages more to send than the first, so it is cut off after one piece and inside the next. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aReadGoesOnElsewhereWhenANodeDiesAfterItsFirstRows(boolean saved) {
         ViewDefinition perRow = Readings.view(106, "SELECT feeder, wh, count(*) AS n FROM readings GROUP BY ALL");
         start(List.of(perRow), List.of(INDEX));
-        int[] firstRows = {0, 60_000, 260_000};
-        for (int partition = 0; partition < 2; partition++) {
+        int[] firstRows = {0, 60_000, 160_000, 360_000};
+        for (int piece = 0; piece < 3; piece++) {
+            int partition = Math.min(piece, 1);
             BatchBuilder rows = new BatchBuilder(Readings.COLUMNS);
-            for (int row = firstRows[partition]; row < firstRows[partition + 1]; row++) {
+            for (int row = firstRows[piece]; row < firstRows[piece + 1]; row++) {
                 rows.addRow(Readings.NOW, partition, row, "oil");
             }
             table.write(partition, rows.build());
+            cluster.awaitCaughtUp(perRow.id());
+            cluster.awaitCaughtUp(INDEX.id());
         }
-        cluster.awaitCaughtUp(perRow.id());
-        cluster.awaitCaughtUp(INDEX.id());
         if (saved) {
             awaitSaved(perRow.id(), INDEX.id());
             // The third node commits the manifests, so after one more save it is sure to know of the first.
@@ -170,7 +171,7 @@ class DerivedLifecycleTest {
                 BatchStream hits = Readings.hits(cluster, "n3", "oil", table.cut())) {
             Map<BatchStream, List<ColumnBatch>> read = Map.of(partials, new ArrayList<>(), hits, new ArrayList<>());
             read.forEach((stream, batches) -> {
-                while (batches.stream().mapToInt(ColumnBatch::rowCount).sum() < firstRows[1]) {
+                while (batches.stream().mapToInt(ColumnBatch::rowCount).sum() < firstRows[2]) {
                     batches.add(stream.next());
                 }
             });
@@ -184,7 +185,7 @@ class DerivedLifecycleTest {
                         .sorted()
                         .toArray();
                 assertThat(Arrays.equals(
-                                values, LongStream.range(0, firstRows[2]).toArray()))
+                                values, LongStream.range(0, firstRows[3]).toArray()))
                         .as("each row comes once, of %d", values.length)
                         .isTrue();
             });
