@@ -68,6 +68,7 @@ simulated core.
 | A query that began in a store outage fell back on an older version, which nothing pins. The store came back, a file of that version was gone, and the query failed with `NOT_FOUND` | Fixed: a missing file is a passing failure, and the scan goes on at a newer version. It took a grace of 1 s to show |
 | A query that named no cut got `CUT_EXPIRED` when retention moved the floor while it ran. With a long retention that is any scan across midnight | Fixed: it gets `UNAVAILABLE`, which the clients retry |
 | A cut from just after an `ALTER TABLE` got `INVALID_TOKEN` on a node that had not heard of the change | Fixed: the node asks the controller first |
+| A node that had missed an `ALTER TABLE` read a dropped column, or denied an added one | Fixed: a cut takes the newest schema that any of its leaders knows |
 | A refusal over PostgreSQL's protocol had no retry hint unless its cause gave one. HTTP had a default of its own | Fixed. It showed in the first run through that port |
 
 ### The frozen node
@@ -162,3 +163,6 @@ The later runs each had a machine of 8 cores, unless they say otherwise. From th
 | 11 | all | 3 | 624 | 283,233 | 3: `INVALID_TOKEN` |
 | 12 | all | 4, tight | 570 | 258,115 | 1: `INVALID_TOKEN` |
 | 5 | disks, kills, cuts | 3 | 939 | 285,098 | 0 |
+| 6 | all | 3 | 1,106 | 504,794 | 1: a column that had been added was not known |
+| 13 | all | 6 with 5 voters, tight | 706 | 215,578 | 0 |
+| 7 | 12 kills, 10,000 producers | 3 | 242 | 287,525 | 0 |
