@@ -153,7 +153,12 @@ final class FileQueue {
     }
 
     synchronized boolean mayHaveMoreFor(String node) {
-        return shared || (backlogs.containsKey(node) && !backlogOf(node).parts.isEmpty());
+        return shared || isBusy(node);
+    }
+
+    /** Whether the node has parts of its own waiting. */
+    synchronized boolean isBusy(String node) {
+        return backlogs.containsKey(node) && !backlogOf(node).parts.isEmpty() && !failedNodes.contains(node);
     }
 
     /** The parts of the node's next task. None means that it has no further one. */

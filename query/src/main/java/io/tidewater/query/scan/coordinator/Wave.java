@@ -138,7 +138,7 @@ final class Wave {
         String node = task.original().node();
         awaited.incrementAndGet();
         try {
-            ScanProtocol.End end = task.run(() -> isStraggler() ? standIns.apply(node, task.task()) : null);
+            ScanProtocol.End end = task.run(() -> isStraggler() ? idleStandIn(node, turn) : null);
             turn.queue()
                     .finished(
                             node,
@@ -159,6 +159,12 @@ final class Wave {
         } finally {
             awaited.decrementAndGet();
         }
+    }
+
+    /** While every node has files waiting, the store may be what is slow, and a hedge would fetch the same bytes again. */
+    private @Nullable String idleStandIn(String slow, Turn turn) {
+        String standIn = standIns.apply(slow, turn.task().task());
+        return standIn == null || turn.queue().isBusy(standIn) ? null : standIn;
     }
 
     /** When many tasks are late the whole cluster is slow, and hedges would only double its work. */

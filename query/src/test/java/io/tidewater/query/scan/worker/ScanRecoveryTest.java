@@ -263,6 +263,24 @@ class ScanRecoveryTest {
         assertThat(nodes).allMatch(node -> node.metric("scan_tasks_total") > 0);
     }
 
+    @Test
+    void aLargeScanThatIsSlowOnEveryNodeIsNotHedged() throws InterruptedException {
+        writeOneFileOfManyRowGroups();
+        nodes.forEach(node -> node.cache.beforeOpen = thaw::join);
+        Scans.Result result = scan();
+        Thread.sleep(1_200);
+        assertThat(result.statistics().replans()).isZero();
+        thaw.complete(null);
+        assertEveryRowOnce(result);
+    }
+
+    @Test
+    void aLargeScanOutlastsOneStuckNode() {
+        writeOneFileOfManyRowGroups();
+        nodes.get(2).cache.beforeOpen = thaw::join;
+        assertEveryRowOnce(scan());
+    }
+
     /** A small cache makes tasks small. */
     private void writeOneFileOfManyRowGroups() {
         Random random = new Random(1);
@@ -319,7 +337,7 @@ class ScanRecoveryTest {
         }
     }
 
-    private BatchStream scan() {
+    private Scans.Result scan() {
         ScanRequest request = new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), null);
         return nodes.getFirst().scans.scan(request, Deadline.afterMillis(30_000));
     }
