@@ -18,7 +18,7 @@ Only the last was built.
 | Seal ahead to local files, and upload those later | Encodes each row once, and drains at the speed of the network. But one refused seal takes all later ones with it, which a failover causes, and queries would lose their files just then. The query's correctness would also rest on the sealer's state |
 | **Sorted local copies, for queries only** | Chosen. They are keyed by position, so no protocol knows of them, and they serve every kind of query through the code that reads sealed files |
 
-The price is that rows are encoded twice in an outage, when sealing is mostly idle anyway, and that the copies add to the disk: COPIES.
+The price is that rows are encoded twice in an outage, when sealing is mostly idle anyway, and that the copies add to the disk: 15% in the run below.
 So the backlog is no more compact than before. Followers would have to give up their records for that, and with them the ability to take over at once.
 
 Copying begins only for tables that are being read. Otherwise a cluster whose sealing lags for want of CPU would spend as much again on copies. The first
@@ -41,7 +41,15 @@ of heap before, and about 35 MB now. That is arithmetic; the paging is tested in
 
 ## Result
 
-RESULT
+The same outage then passed on 48 machines ([figures](../docs/overload.md#a-budget-with-room)), with backlogs of up to twice their memory and lookups as fast as before it.
+That run showed four things that no small one had:
+
+- For 80 s after the kill, lookups took over 10 s, though the two new leaders had their copies after 30 s. My guess is hedging: a slow task also goes to a follower, which has
+  no copies, reads its whole backlog and becomes slow in turn. Long backlogs are no longer hedged. HEDGE
+- With half of all requests throttled, nodes called the store down 2,288 times in ten minutes. Five refusals in a row are common at that rate, so it now takes fifteen.
+- Letting uploads take turns did not make much drain: about 4% of the rows, where the bandwidth allowed a third, and 12,000 requests still timed out. I did not find out which.
+  Merges were using the same link, and now pause while a node's uploads are late. Neither change has been run at this size.
+- The drain took 739 s, while the nodes used about 15 of their 94 cores. The one-core stores are the likely limit: by the 450th second, one had sent 14 GB, mostly to compaction, and received 24.
 
 ## Headroom
 

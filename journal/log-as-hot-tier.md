@@ -15,9 +15,7 @@ Only the last was built; the others were reasoned about.
 - **Read the shared log in place (chosen).** Records keep the client's column layout, so a query gets views of mapped pages. The page
   cache does the spilling. A follower's only extra cost is 20 bytes of index for each record.
 
-The index is on the heap, and at 46,000 batches a second it grows by about 1 MB/s. So the number of records is a budget of its own: 16
-million for a 4 GiB node, about 6 minutes of `halyard` on three nodes and 20 minutes on ten. A sparse index with back pointers in the
-records would lift that, but makes moving records and finding where logs part much harder.
+At 46,000 batches a second the index grows by about 1 MB/s, so in a long backlog [its pages go to the log too](backlog-beyond-memory.md).
 
 ## Decisions inside it
 

@@ -44,12 +44,11 @@ lighter on a node that leads less of it.
 
 ## Lookups in a backlog larger than memory
 
-This one is not fixed. Nine minutes in, with 10 GB of backlog on machines of 8 GiB, lookups began to time out, and the controller
+Nine minutes in, with 10 GB of backlog on machines of 8 GiB, lookups began to time out, and the controller
 went through 100 terms in five minutes. I first suspected moves of replicas after the kill, but the trouble began 40 s before it.
 On one node the scan threads had read 360 GB from the disk against the log's 5 GB, about 160 threads were waiting for the disk,
 and the sampled ones were all verifying records that they had pinned, some for six minutes.
 
 My second guess was that the checksum was the cause. The code says otherwise: once the key index has used its budget, the newest rows
-stay unindexed, and every lookup pins and reads all of them. I did not confirm that the budget ran out at that moment. A cure needs
-three things: time bounds for hot records, so that a lookup of the last minute skips the rest; a pin that can be cancelled; and a
-limit on how many tasks read the log from the disk at once.
+stay unindexed, and every lookup pins and reads all of them. I did not confirm that the budget ran out at that moment. The cure is in
+[a backlog that is larger than memory](backlog-beyond-memory.md).
