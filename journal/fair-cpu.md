@@ -26,3 +26,18 @@ replica, and stays wide open otherwise. The queue is deficit round robin, with s
   producer no longer waits for its turn in the round, and its generator got a machine of its own. Together they gave 456 ms.
 - A flood's first batch counted as quiet, and could use up the room that is kept for quiet ones. A unit test found that.
 
+## The rest of the tail
+
+| On three saturated one-core nodes | Quiet p99 |
+|---|---|
+| The collector that the JVM picks for one core, the serial one | 456 ms on machines. On a shared machine its young pauses took 200 to 470 ms, every 5 s |
+| ZGC, on a shared machine | 70 to 350 ms in intervals of 5 s |
+| **G1 with a pause goal of 20 ms** | 168 ms on machines, with 94% goodput |
+| The same, with sealing, merging and the compiler at `nice 8` | About 150 ms in intervals of 5 s, as without it |
+| And the log's and the network's threads at real-time priority | About 135 ms, but sealing starved, and after a minute all writes stalled for 13 s |
+
+I expected priorities to remove the rest, and they did not. A quiet write still follows the flood's admitted batches through the stream to a follower, and these
+machines spend half of the core on their tunnels. So the target of 100 ms is missed. A stream of its own for small writes was not tried.
+
+One run with two cores for each node on a shared machine gave a quiet p99 of 123 ms, but only 64% goodput, with the nodes half idle for its second half. Its generator had to make
+21 million rows a second, and I did not establish whether that or the window held the rate down.
