@@ -45,7 +45,8 @@ The same outage then passed on 48 machines ([figures](../docs/overload.md#a-budg
 That run showed four things that no small one had:
 
 - For 80 s after the kill, lookups took over 10 s, though the two new leaders had their copies after 30 s. My guess is hedging: a slow task also goes to a follower, which has
-  no copies, reads its whole backlog and becomes slow in turn. Long backlogs are no longer hedged. HEDGE
+  no copies, reads its whole backlog and becomes slow in turn. Long backlogs are no longer hedged. On three small nodes the slow spell
+  after a kill then lasted 10 s, but no replica had to be made again there, so that does not confirm the guess.
 - With half of all requests throttled, nodes called the store down 2,288 times in ten minutes. Five refusals in a row are common at that rate, so it now takes fifteen.
 - Letting uploads take turns did not make much drain: about 4% of the rows, where the bandwidth allowed a third, and 12,000 requests still timed out. I did not find out which.
   Merges were using the same link, and now pause while a node's uploads are late. Neither change has been run at this size.
