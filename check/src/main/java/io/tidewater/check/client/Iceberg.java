@@ -77,6 +77,9 @@ public final class Iceberg implements AutoCloseable {
         } catch (SdkException e) {
             Pause.endIfInterrupted();
             failure = Failure.noAnswer(e.toString());
+        } catch (RuntimeException e) {
+            Pause.endIfInterrupted();
+            throw e;
         }
         return new Scan(new Call(Via.ICEBERG, node, startMicros, failure), Map.of());
     }
