@@ -55,7 +55,7 @@ final class Answerer {
     }
 
     void listenOn(Calls peers) {
-        peers.serve(FanoutProtocol.bundle(Method.Lane.BULK), (calls, _) -> take(calls));
+        peers.serve(FanoutProtocol.bundle(Method.Lane.BULK), this::take);
         peers.serve(FanoutProtocol.more(Method.Lane.BULK), (ticket, _) -> more(ticket));
     }
 
@@ -74,7 +74,7 @@ final class Answerer {
         }
     }
 
-    private CompletableFuture<Reply> take(List<Call> calls) {
+    private CompletableFuture<Reply> take(List<Call> calls, String from) {
         if (calls.isEmpty()) {
             return CompletableFuture.completedFuture(new Reply(List.of(), FanoutProtocol.NO_MORE));
         }
@@ -90,7 +90,7 @@ final class Answerer {
         for (int index = 0; index < calls.size(); index++) {
             int slot = index;
             Call call = calls.get(index);
-            (call.target().equals(self) ? answer(call) : relay(call))
+            (call.target().equals(self) ? answer(call) : relay(call, from))
                     .whenComplete((answer, failure) ->
                             answers.add(slot, failure == null ? answer : Payloads.failure(failure)));
         }
@@ -134,7 +134,12 @@ final class Answerer {
         }
     }
 
-    private CompletableFuture<Answer> relay(Call call) {
+    private CompletableFuture<Answer> relay(Call call, String from) {
+        // A call is relayed once. One for a node whose address another has taken would otherwise go round for ever.
+        if (!from.equals(call.question().origin()) || from.equals(self)) {
+            return CompletableFuture.failedFuture(new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "Node %s answers at the address of node %s".formatted(self, call.target())));
+        }
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         links.inTree(call.target())
                 .enqueue(new Link.Outgoing(

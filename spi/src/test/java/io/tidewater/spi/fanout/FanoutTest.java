@@ -134,6 +134,19 @@ class FanoutTest {
     }
 
     @Test
+    void aCallForANodeWhoseAddressAnotherHasTakenFailsAndGoesNoFurther() {
+        for (String heir : List.of("n8", ASKER)) {
+            nodes.values()
+                    .forEach(node ->
+                            node.context().peers().locate("n7", node(heir).address()));
+            var answers = echo(Function.identity());
+            assertEchoes(answers, Set.of("n7"));
+            assertThat(failureOf(answers, "n7").problem().message()).contains("n7", heir);
+            assertThat(failureOf(answers, "n7").code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
     void aSharedAnswerIsNeverOlderThanItsQuestion() {
         Map<String, String> everyone = IDS.stream().collect(Collectors.toMap(Function.identity(), _ -> ""));
         List<CompletableFuture<Boolean>> fresh = new ArrayList<>();
