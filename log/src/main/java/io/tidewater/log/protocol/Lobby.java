@@ -32,6 +32,11 @@ final class Lobby {
         Deque<Held> line = byPartition.isEmpty() ? null : byPartition.get(partition);
         if (isComing(partition) && heldBytes + bytes <= local.limits().unreplicatedBytes()) {
             long untilMillis = Math.min(call.deadlineMillis() - 2 * Timing.TICK_MILLIS, local.now() + MAX_WAIT_MILLIS);
+            if (line != null && !line.isEmpty() && untilMillis < line.getLast().untilMillis()) {
+                // It would be answered after its timeout, so it is refused at once.
+                write.run();
+                return;
+            }
             byPartition
                     .computeIfAbsent(partition, _ -> new ArrayDeque<>())
                     .add(new Held(write, call, bytes, untilMillis));
