@@ -7,6 +7,7 @@ import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.query.cache.Caches;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.scan.ScanStatistics;
@@ -40,7 +41,7 @@ public final class RepeatedRollups implements Scans {
     public RepeatedRollups(Scans scans, Cluster cluster, long maxBytes) {
         this.scans = scans;
         this.cluster = cluster;
-        this.answers = RollupQuestion.newCache(maxBytes, MAX_IDLE, Answer::weightBytes);
+        this.answers = Caches.ofBytes(maxBytes, MAX_IDLE, Answer::weightBytes);
     }
 
     @Override

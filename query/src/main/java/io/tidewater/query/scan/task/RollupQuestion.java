@@ -1,7 +1,5 @@
 package io.tidewater.query.scan.task;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -9,10 +7,8 @@ import io.tidewater.query.engine.Input;
 import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.spi.lake.ColumnFilter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,15 +58,6 @@ public record RollupQuestion(Shape shape, long lower) {
             }
         }
         return new RollupQuestion(new Shape(job.tableId(), rollup, job.filtered(), filters, job.floor(), -1), 0);
-    }
-
-    public static <K, V> Cache<K, V> newCache(long maxBytes, Duration idle, ToIntFunction<V> weightBytes) {
-        return Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .expireAfterAccess(idle)
-                .maximumWeight(maxBytes)
-                .<K, V>weigher((_, value) -> weightBytes.applyAsInt(value))
-                .build();
     }
 
     /** Whether an answer to the same shape has all that this needs of its rows. */

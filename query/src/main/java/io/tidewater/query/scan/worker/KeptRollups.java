@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.query.cache.Caches;
 import io.tidewater.query.filter.RowFilter;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.scan.task.Job;
@@ -42,8 +43,8 @@ final class KeptRollups {
     private final Set<InFile> claimed = new HashSet<>();
 
     KeptRollups(long maxBytes) {
-        ofFiles = RollupQuestion.newCache(maxBytes / 2, Duration.ofMinutes(5), Answer::weightBytes);
-        ofHotTier = RollupQuestion.newCache(
+        ofFiles = Caches.ofBytes(maxBytes / 2, Duration.ofMinutes(5), Answer::weightBytes);
+        ofHotTier = Caches.ofBytes(
                 maxBytes / 2,
                 Duration.ofSeconds(5),
                 pieces -> pieces.stream().mapToInt(Answer::weightBytes).sum());

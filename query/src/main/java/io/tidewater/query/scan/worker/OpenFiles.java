@@ -1,10 +1,10 @@
 package io.tidewater.query.scan.worker;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.query.cache.Caches;
 import io.tidewater.query.engine.DuckErrors;
 import io.tidewater.query.parquet.FileSource;
 import io.tidewater.query.parquet.Footer;
@@ -24,14 +24,7 @@ final class OpenFiles implements AutoCloseable {
     /** What a node's tasks share. */
     record Shared(FileCache cache, Cache<String, Footer> footers) {
         static Shared of(FileCache cache, long footerBytes) {
-            return new Shared(
-                    cache,
-                    Caffeine.newBuilder()
-                            .executor(Runnable::run)
-                            .expireAfterAccess(Duration.ofMinutes(5))
-                            .maximumWeight(footerBytes)
-                            .<String, Footer>weigher((_, footer) -> footer.weightBytes())
-                            .build());
+            return new Shared(cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes));
         }
     }
 

@@ -1,7 +1,9 @@
 package io.tidewater.query.sql.plan;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.query.cache.Caches;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Item;
@@ -28,8 +30,8 @@ public final class Planner {
 
     private final Engine engine;
     private final Parser parser;
-    private final Recent<String, ParsedSelect> statements = new Recent<>(CACHED_STATEMENTS);
-    private final Recent<Shape, Plan> plans = new Recent<>(CACHED_STATEMENTS);
+    private final Cache<String, ParsedSelect> statements = Caches.ofCount(CACHED_STATEMENTS);
+    private final Cache<Shape, Plan> plans = Caches.ofCount(CACHED_STATEMENTS);
 
     public Planner(Engine engine) {
         this.engine = engine;
@@ -40,7 +42,8 @@ public final class Planner {
     public ParsedSelect parse(String sql, int start, Deadline deadline) {
         return sql.length() > MAX_CACHED_CHARS
                 ? new ParsedSelect(parser.parse(sql, start, deadline))
-                : statements.get(sql, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
+                : Caches.getOrCompute(
+                        statements, sql, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
     }
 
     /**
@@ -59,7 +62,7 @@ public final class Planner {
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
         Shape shape = new Shape(statement, literals, sources, smallTables);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
-                ? plans.get(shape, () -> plan(shape, arguments, deadline))
+                ? Caches.getOrCompute(plans, shape, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
     }
 

@@ -1,8 +1,10 @@
 package io.tidewater.query.sql.plan;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.cache.Caches;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Exprs;
@@ -28,7 +30,7 @@ public final class ViewCompiler {
 
     private final Engine engine;
     private final Parser parser;
-    private final Recent<ViewDefinition, ViewPlan> plans = new Recent<>(CACHED_PLANS);
+    private final Cache<ViewDefinition, ViewPlan> plans = Caches.ofCount(CACHED_PLANS);
 
     public ViewCompiler(Engine engine) {
         this.engine = engine;
@@ -49,7 +51,7 @@ public final class ViewCompiler {
 
     /** Plans are cached. The name in FROM is not looked at, since the table may have been renamed. */
     public ViewPlan compile(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        return plans.get(view, () -> {
+        return Caches.getOrCompute(plans, view, () -> {
             try {
                 return split(table, view, deadline);
             } catch (NotPushable e) {
