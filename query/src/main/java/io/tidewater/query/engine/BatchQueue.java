@@ -1,7 +1,6 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import java.util.ArrayDeque;
@@ -21,14 +20,6 @@ public final class BatchQueue {
     public BatchQueue(long capacityBytes, Deadline deadline) {
         this.capacityBytes = capacityBytes;
         this.deadline = deadline;
-    }
-
-    public static TidewaterException cancelled() {
-        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "The query was cancelled");
-    }
-
-    public static TidewaterException timedOut() {
-        return new TidewaterException(ErrorCode.TIMEOUT, "The query did not finish in time");
     }
 
     /** Throws the queue's failure, if it has one. */
@@ -80,13 +71,13 @@ public final class BatchQueue {
     private void pause() {
         try {
             if (deadline.hasPassed()) {
-                fail(timedOut());
+                fail(QueryErrors.timedOut());
             } else {
                 TimeUnit.MILLISECONDS.timedWait(this, deadline.remainingMillis());
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            fail(cancelled());
+            fail(QueryErrors.cancelled());
         }
     }
 }

@@ -79,7 +79,7 @@ final class Bindings {
         access.readLock().lock();
         try {
             if (revoked) {
-                throw BatchQueue.cancelled();
+                throw QueryErrors.cancelled();
             }
             reading.run();
         } finally {

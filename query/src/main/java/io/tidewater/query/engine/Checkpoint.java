@@ -49,13 +49,13 @@ public final class Checkpoint implements ScalarFunction.Body {
         Bindings statement =
                 InputFunction.BINDING.isBound() ? InputFunction.BINDING.get().bindings() : null;
         if (statement != null && statement.isRevoked()) {
-            throw BatchQueue.cancelled();
+            throw QueryErrors.cancelled();
         }
         long bytes = nativeBytes();
         // Memory that earlier statements have freed may stay resident for a while, and is not this one's fault.
         long grownBytes = bytes - (statement == null ? 0 : firstBytes.computeIfAbsent(statement, _ -> bytes));
         if (bytes > maxBytes && grownBytes > maxBytes / 8) {
-            throw DuckErrors.failure(ErrorCode.OVERLOADED, "The query needs more memory than the node has free");
+            throw QueryErrors.of(ErrorCode.OVERLOADED, "The query needs more memory than the node has free");
         }
         for (int row = 0; row < arguments.rowCount(); row++) {
             results.addBoolean(true);

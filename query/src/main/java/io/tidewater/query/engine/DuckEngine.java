@@ -169,7 +169,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         statements.increment();
         running.add(execution);
         Future<?> timeout = timer.schedule(
-                () -> execution.cancel(BatchQueue.timedOut()), deadline.remainingMillis(), TimeUnit.MILLISECONDS);
+                () -> execution.cancel(QueryErrors.timedOut()), deadline.remainingMillis(), TimeUnit.MILLISECONDS);
         Runnable forget = () -> {
             timeout.cancel(false);
             running.remove(execution);
@@ -189,8 +189,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
             forget.run();
             execution.cancel(
                     threads.isShutdown()
-                            ? DuckErrors.failure(ErrorCode.UNAVAILABLE, "This node is stopping")
-                            : DuckErrors.failure(ErrorCode.OVERLOADED, "This node is running too many queries"));
+                            ? QueryErrors.of(ErrorCode.UNAVAILABLE, "This node is stopping")
+                            : QueryErrors.of(ErrorCode.OVERLOADED, "This node is running too many queries"));
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tidewater.query.engine;
 
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
@@ -10,9 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives DuckDB's messages their error codes, and carries Java's failures through DuckDB with theirs. */
-public final class DuckErrors {
+final class DuckErrors {
     private static final Logger LOG = LoggerFactory.getLogger(DuckErrors.class);
-    private static final long RETRY_MILLIS = 500;
 
     /** Random, so that no text in a user's query can pass for a carried failure. */
     private static final String MARK =
@@ -34,24 +32,18 @@ public final class DuckErrors {
     static TidewaterException of(String message) {
         Matcher carried = CARRIED.matcher(message);
         if (carried.find()) {
-            return failure(ErrorCode.valueOf(carried.group(1)), carried.group(2));
+            return QueryErrors.of(ErrorCode.valueOf(carried.group(1)), carried.group(2));
         }
         String firstLine = message.lines().findFirst().orElse("");
         if (message.startsWith("Out of Memory Error")) {
             return message.contains("max_temp_directory_size")
-                    ? failure(ErrorCode.TOO_LARGE, "The query needs more spill space than this node has. " + firstLine)
-                    : failure(ErrorCode.OVERLOADED, "The query needs more memory than is free. " + firstLine);
+                    ? QueryErrors.of(
+                            ErrorCode.TOO_LARGE, "The query needs more spill space than this node has. " + firstLine)
+                    : QueryErrors.of(ErrorCode.OVERLOADED, "The query needs more memory than is free. " + firstLine);
         }
         if (message.startsWith("IO Error")) {
-            return failure(ErrorCode.UNAVAILABLE, firstLine);
+            return QueryErrors.of(ErrorCode.UNAVAILABLE, firstLine);
         }
-        return failure(ErrorCode.INVALID_SQL, message.startsWith("INTERNAL") ? firstLine : message);
-    }
-
-    /** A failure with the retry hint that its code needs. */
-    public static TidewaterException failure(ErrorCode code, String message) {
-        Problem problem = Problem.of(code, message);
-        boolean hinted = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
-        return (hinted ? problem.withRetryAfterMillis(RETRY_MILLIS) : problem).toException();
+        return QueryErrors.of(ErrorCode.INVALID_SQL, message.startsWith("INTERNAL") ? firstLine : message);
     }
 }

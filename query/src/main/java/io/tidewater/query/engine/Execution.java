@@ -64,7 +64,7 @@ final class Execution implements BatchStream {
 
     @Override
     public void close() {
-        cancel(BatchQueue.cancelled());
+        cancel(QueryErrors.cancelled());
     }
 
     void cancel(TidewaterException reason) {

@@ -123,7 +123,7 @@ final class FileSpool implements Engine.Spool {
     }
 
     private static TidewaterException diskFailure(Exception cause) {
-        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot use the spill folder: " + cause);
+        return QueryErrors.of(ErrorCode.UNAVAILABLE, "Cannot use the spill folder: " + cause);
     }
 
     private final class Pass implements BatchStream {

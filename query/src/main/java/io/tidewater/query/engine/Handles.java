@@ -18,7 +18,7 @@ final class Handles<T> {
     T get(long handle) {
         T value = held.get(handle);
         if (value == null) {
-            throw BatchQueue.cancelled();
+            throw QueryErrors.cancelled();
         }
         return value;
     }

@@ -2,7 +2,7 @@ package io.tidewater.query.scan.coordinator;
 
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.query.engine.BatchQueue;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.scan.task.ScanProtocol.End;
 import io.tidewater.query.scan.task.ScanProtocol.Task;
 import java.util.List;
@@ -120,7 +120,7 @@ final class HedgedTask {
 
     private void passOnHedge(ColumnBatch batch) {
         if (!hasHedgeWon()) {
-            throw BatchQueue.cancelled();
+            throw QueryErrors.cancelled();
         }
         deliver(batch);
     }
@@ -132,7 +132,7 @@ final class HedgedTask {
 
     private void requireOriginalWins() {
         if (decide() != null) {
-            throw BatchQueue.cancelled();
+            throw QueryErrors.cancelled();
         }
     }
 

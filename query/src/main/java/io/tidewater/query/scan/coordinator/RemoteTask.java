@@ -4,8 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.query.engine.BatchQueue;
-import io.tidewater.query.engine.DuckErrors;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.scan.task.ScanProtocol;
 import io.tidewater.query.scan.task.ScanProtocol.Order;
 import io.tidewater.query.scan.task.ScanProtocol.Page;
@@ -91,12 +90,12 @@ final class RemoteTask {
     }
 
     void cancel() {
-        fail(BatchQueue.cancelled());
+        fail(QueryErrors.cancelled());
     }
 
     /** For a node that is down, whose next page would otherwise be awaited until the deadline. */
     void abandon() {
-        fail(DuckErrors.failure(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node)));
+        fail(QueryErrors.of(ErrorCode.UNAVAILABLE, "Node %s stopped answering during the query".formatted(node)));
     }
 
     private synchronized boolean isUnsent() {

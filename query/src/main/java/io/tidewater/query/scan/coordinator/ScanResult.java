@@ -8,6 +8,7 @@ import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.engine.BatchStream;
 import io.tidewater.query.engine.Engine;
 import io.tidewater.query.engine.Input;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.scan.ScanStatistics;
 import io.tidewater.query.scan.ScanStatistics.Tier;
@@ -79,7 +80,7 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public void close() {
-        fail(BatchQueue.cancelled());
+        fail(QueryErrors.cancelled());
     }
 
     Deadline deadline() {

@@ -3,7 +3,7 @@ package io.tidewater.query.scan.task;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.query.engine.DuckErrors;
+import io.tidewater.query.engine.QueryErrors;
 import java.util.List;
 
 /** Checks that the parts of a scan cover its ranges with no gap and no overlap. Any thread may call. */
@@ -49,7 +49,7 @@ public final class Tiling {
     /** A result may end only after this has passed. */
     public synchronized void checkWhole() {
         if (!unread.isEmpty()) {
-            throw DuckErrors.failure(
+            throw QueryErrors.of(
                     ErrorCode.UNAVAILABLE,
                     "Partition %d cannot be read now: no node or file has the rows in %s"
                             .formatted(unread.partition(0), unread));

@@ -6,8 +6,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.scan.task.ScanProtocol;
 import io.tidewater.query.scan.task.ScanProtocol.Page;
@@ -74,7 +74,7 @@ final class Exchange {
             throw failure;
         }
         if (deadline.hasPassed()) {
-            throw BatchQueue.timedOut();
+            throw QueryErrors.timedOut();
         }
     }
 
@@ -144,7 +144,7 @@ final class Exchange {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-            fail(BatchQueue.cancelled());
+            fail(QueryErrors.cancelled());
         }
         CompletableFuture<Page> request = asked;
         if (request == null || failure != null) {

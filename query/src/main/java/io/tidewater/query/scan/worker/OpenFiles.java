@@ -5,7 +5,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.query.cache.Caches;
-import io.tidewater.query.engine.DuckErrors;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.parquet.FileSource;
 import io.tidewater.query.parquet.Footer;
 import io.tidewater.query.scan.task.ScanProtocol.StoredFile;
@@ -79,7 +79,7 @@ final class OpenFiles implements AutoCloseable {
             shared.footers().invalidate(file.key());
             origin.discard(file);
         }
-        return DuckErrors.failure(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(file.key(), cause));
+        return QueryErrors.of(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(file.key(), cause));
     }
 
     /** Cached files are quickest one after another. Once one has had to be fetched, the rest go in parallel. */

@@ -4,10 +4,9 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
-import io.tidewater.query.engine.BatchQueue;
 import io.tidewater.query.engine.BatchStream;
-import io.tidewater.query.engine.DuckErrors;
 import io.tidewater.query.engine.Engine;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.parquet.TableFiles;
 import io.tidewater.query.scan.task.ScanProtocol;
 import io.tidewater.query.scan.task.ScanProtocol.Page;
@@ -130,8 +129,8 @@ public final class Worker implements AutoCloseable {
             running.remove(id);
             exchange.fail(
                     threads.isShutdown()
-                            ? DuckErrors.failure(ErrorCode.UNAVAILABLE, "A node is stopping")
-                            : DuckErrors.failure(ErrorCode.OVERLOADED, "A node is running too many scans"));
+                            ? QueryErrors.of(ErrorCode.UNAVAILABLE, "A node is stopping")
+                            : QueryErrors.of(ErrorCode.OVERLOADED, "A node is running too many scans"));
         }
         return first.thenApply(page -> new Started(id.number(), page));
     }
@@ -151,7 +150,7 @@ public final class Worker implements AutoCloseable {
         Exchange exchange = running.get(id);
         return exchange != null
                 ? exchange.ask()
-                : CompletableFuture.failedFuture(DuckErrors.failure(
+                : CompletableFuture.failedFuture(QueryErrors.of(
                         ErrorCode.UNAVAILABLE, "A node gave up its part of the query before the result was read"));
     }
 
@@ -164,7 +163,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private static void stop(Exchange exchange) {
-        BatchStream statement = exchange.fail(BatchQueue.cancelled());
+        BatchStream statement = exchange.fail(QueryErrors.cancelled());
         if (statement != null) {
             Thread.startVirtualThread(statement::close);
         }

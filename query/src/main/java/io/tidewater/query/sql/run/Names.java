@@ -2,8 +2,8 @@ package io.tidewater.query.sql.run;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.query.engine.QueryErrors;
 import io.tidewater.query.sql.plan.Spelling;
 import io.tidewater.query.sql.statement.Command.ObjectKind;
 import io.tidewater.query.sql.tree.SqlErrors;
@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 /** Looks up tables, views and indexes. A name that this node knows needs no controller. */
 final class Names {
     private static final long REFRESH_MILLIS = 2_000;
-    private static final long RETRY_MILLIS = 500;
 
     /** A name in the catalog, and the table that it is or hangs on. */
     record Entry(ObjectKind kind, String name, TableDefinition table) {
@@ -73,7 +72,8 @@ final class Names {
                 ? table
                 : refresh(deadline).table(table.id()).definition();
         if (found.schemas().size() < schemaVersion) {
-            throw unavailable("This node has not yet heard of the latest change to " + table.name());
+            throw QueryErrors.of(
+                    ErrorCode.UNAVAILABLE, "This node has not yet heard of the latest change to " + table.name());
         }
         return found;
     }
@@ -104,21 +104,17 @@ final class Names {
             if (!e.code().isTransient()) {
                 throw e;
             }
-            throw unavailable("This node cannot reach the controller for the current tables: " + e.getMessage());
+            throw QueryErrors.of(
+                    ErrorCode.UNAVAILABLE,
+                    "This node cannot reach the controller for the current tables: " + e.getMessage());
         }
     }
 
     private static ClusterState registered(ClusterState state) {
         if (state.incarnation() == 0) {
-            throw unavailable("This node has not yet learned the cluster's tables");
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "This node has not yet learned the cluster's tables");
         }
         return state;
-    }
-
-    private static TidewaterException unavailable(String message) {
-        return Problem.of(ErrorCode.UNAVAILABLE, message)
-                .withRetryAfterMillis(RETRY_MILLIS)
-                .toException();
     }
 
     private static Optional<Entry> find(ClusterState state, String name) {
