@@ -18,6 +18,14 @@ public final class Results {
                 .toList();
     }
 
+    /** Columns for building batches of a result. Their field IDs count from 0. */
+    public static List<Column> carriersOf(List<ResultColumn> columns) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> new Column(
+                        index, columns.get(index).name(), columns.get(index).carrier(), true))
+                .toList();
+    }
+
     /** Every row as a list of Java values. */
     public static List<List<@Nullable Object>> rowsOf(List<ColumnBatch> batches) {
         List<List<@Nullable Object>> rows = new ArrayList<>();

@@ -12,7 +12,6 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -40,15 +39,7 @@ final class VectorReader {
 
     VectorReader(List<ResultColumn> columns) {
         this.columns = columns;
-        this.builder = new BatchBuilder(numbered(columns));
-    }
-
-    /** Columns for building batches of a result. */
-    static List<Column> numbered(List<ResultColumn> columns) {
-        return IntStream.range(0, columns.size())
-                .mapToObj(index -> new Column(
-                        index, columns.get(index).name(), columns.get(index).carrier(), true))
-                .toList();
+        this.builder = new BatchBuilder(Results.carriersOf(columns));
     }
 
     void read(long chunk, Consumer<ColumnBatch> batches) {

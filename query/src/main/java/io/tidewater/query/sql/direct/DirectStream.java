@@ -4,10 +4,9 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.engine.BatchStream;
-import java.util.ArrayDeque;
+import io.tidewater.query.engine.ResumedStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ public final class DirectStream implements BatchStream {
             if (result == null) {
                 boolean inputEnded = ended;
                 ended = true;
-                handedOver = inEngine.apply(new Resumed(new ArrayDeque<>(batches), input, inputEnded));
+                handedOver = inEngine.apply(new ResumedStream(batches, input, inputEnded));
             } else if (result.count() > 0) {
                 return result.toBatch();
             }
@@ -80,23 +79,5 @@ public final class DirectStream implements BatchStream {
             bytes += batch.sizeBytes();
         }
         return batches;
-    }
-
-    /** A stream with the batches that were taken from it put back. */
-    private record Resumed(Queue<ColumnBatch> taken, BatchStream rest, boolean hasEnded) implements BatchStream {
-        @Override
-        public List<ResultColumn> columns() {
-            return rest.columns();
-        }
-
-        @Override
-        public @Nullable ColumnBatch next() {
-            return taken.isEmpty() && !hasEnded ? rest.next() : taken.poll();
-        }
-
-        @Override
-        public void close() {
-            rest.close();
-        }
     }
 }

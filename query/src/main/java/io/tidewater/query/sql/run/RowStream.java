@@ -4,11 +4,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.Results;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,7 @@ final class RowStream implements BatchStream {
         this.columns = columns;
         this.source = source;
         this.rows = source.iterator();
-        this.batch = new BatchBuilder(IntStream.range(0, columns.size())
-                .mapToObj(index -> new Column(
-                        index, columns.get(index).name(), columns.get(index).carrier(), true))
-                .toList());
+        this.batch = new BatchBuilder(Results.carriersOf(columns));
     }
 
     @Override

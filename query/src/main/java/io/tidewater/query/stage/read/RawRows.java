@@ -6,22 +6,20 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.query.engine.BatchStream;
+import io.tidewater.query.engine.ResumedStream;
 import io.tidewater.query.engine.Statement;
 import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.scan.Scans;
 import io.tidewater.query.stage.node.Neighbours;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
 public final class RawRows {
@@ -93,31 +91,14 @@ public final class RawRows {
                     bytes += first.getLast().sizeBytes()) {
                 ColumnBatch batch = rows.next();
                 if (batch == null) {
-                    return new ReadAhead(first.iterator(), rows, true);
+                    return new ResumedStream(first, rows, true);
                 }
                 first.add(batch);
             }
-            return new ReadAhead(first.iterator(), rows, false);
+            return new ResumedStream(first, rows, false);
         } catch (RuntimeException e) {
             rows.close();
             throw e;
-        }
-    }
-
-    private record ReadAhead(Iterator<ColumnBatch> first, BatchStream rest, boolean hasEnded) implements BatchStream {
-        @Override
-        public List<ResultColumn> columns() {
-            return rest.columns();
-        }
-
-        @Override
-        public @Nullable ColumnBatch next() {
-            return first.hasNext() ? first.next() : hasEnded ? null : rest.next();
-        }
-
-        @Override
-        public void close() {
-            rest.close();
         }
     }
 }
