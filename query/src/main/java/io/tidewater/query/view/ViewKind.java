@@ -98,7 +98,7 @@ public final class ViewKind implements PieceKind {
 
     private Step step(String sql, List<Column> inputs, ViewLayout layout, Deadline deadline) {
         Select select = (Select) new Parser(engine).parse(sql, deadline).body();
-        return new Step(layout.ordered(sql), Rollups.recognize(select, inputs, layout));
+        return new Step(layout.ordered(sql), ViewRollups.recognize(select, inputs, layout));
     }
 
     /** Makes the stored columns from the table's, if the view is simple enough. */

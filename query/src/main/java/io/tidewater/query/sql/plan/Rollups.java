@@ -4,14 +4,16 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.sql.tree.Expr;
+import io.tidewater.query.sql.tree.Exprs;
+import io.tidewater.query.sql.tree.Operator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Recognizes partial rows so plain that a scan can compute them without DuckDB. */
-final class Rollups {
+/** Recognizes aggregates so plain that they can be computed without DuckDB. */
+public final class Rollups {
     private static final Map<String, Long> STEP_MICROS =
             Map.of("second", 1_000_000L, "minute", 60_000_000L, "hour", 3_600_000_000L, "day", 86_400_000_000L);
     private static final Map<String, Rollup.Function> FUNCTIONS = Map.of(
@@ -53,16 +55,30 @@ final class Rollups {
                         .map(column -> new Rollup.Key(column, step)));
     }
 
-    private static Optional<Rollup.Measure> measure(Expr expr, Function<Expr.Name, Optional<Column>> columns) {
-        if (!(expr instanceof Expr.Call call) || call.filter() != null) {
-            return Optional.empty();
-        }
-        if (call.name().equals("count_star")) {
+    /** {@code count(*)}, or {@code count}, {@code sum}, {@code min} or {@code max} of a bare column and with nothing else. */
+    public static Optional<Rollup.Measure> measure(Expr expr, Function<Expr.Name, Optional<Column>> columns) {
+        if (expr.equals(Expr.Call.of("count_star"))) {
             return Optional.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION));
         }
-        Rollup.Function function = FUNCTIONS.get(call.name());
-        return function != null && call.argument(0) instanceof Expr.Name name
-                ? columns.apply(name).map(column -> new Rollup.Measure(function, column))
-                : Optional.empty();
+        if (expr instanceof Expr.Call call
+                && call.arguments().size() == 1
+                && call.argument(0) instanceof Expr.Name name
+                && call.equals(Expr.Call.of(call.name(), name))) {
+            return Optional.ofNullable(FUNCTIONS.get(call.name()))
+                    .flatMap(function -> columns.apply(name).map(column -> new Rollup.Measure(function, column)));
+        }
+        return Optional.empty();
+    }
+
+    /** The same over partial rows, where {@code coalesce(sum(state), 0)} merges counts. */
+    public static Optional<Rollup.Measure> merge(Expr expr, Function<Expr.Name, Optional<Column>> columns) {
+        if (!Exprs.isOperation(expr, Operator.COALESCE)) {
+            return measure(expr, columns);
+        }
+        Expr sum = expr.children().getFirst();
+        return measure(sum, columns)
+                .filter(found -> found.function() == Rollup.Function.SUM
+                        && expr.equals(Operator.COALESCE.of(sum, Expr.Literal.of(0))))
+                .map(found -> new Rollup.Measure(Rollup.Function.SUM_OF_COUNTS, found.column()));
     }
 }

@@ -8,14 +8,12 @@ import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Exprs;
 import io.tidewater.query.sql.tree.Item;
-import io.tidewater.query.sql.tree.Operator;
 import io.tidewater.query.sql.tree.Query;
 import io.tidewater.query.sql.tree.Relation;
 import io.tidewater.query.sql.tree.Select;
 import io.tidewater.query.sql.tree.TypeNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -29,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  * DuckDB has bound it already, and whatever is in any doubt here is left to DuckDB.
  */
 final class StepPlanner {
-    private static final Map<String, Rollup.Function> FUNCTIONS = Map.of(
-            "count", Rollup.Function.COUNT,
-            "sum", Rollup.Function.SUM,
-            "min", Rollup.Function.MIN,
-            "max", Rollup.Function.MAX);
 
     /** What a block's FROM gives. {@code arePartial} says that they are partial rows, just as they were read. */
     private record Rows(String alias, List<Column> columns, boolean arePartial) {
@@ -50,6 +43,11 @@ final class StepPlanner {
         Column require(Expr expr) {
             NotPushable.unless(expr instanceof Expr.Name);
             return find((Expr.Name) expr).orElseThrow(NotPushable::new);
+        }
+
+        Rollup.Measure measureOf(Expr expr) {
+            return (arePartial ? Rollups.merge(expr, this::find) : Rollups.measure(expr, this::find))
+                    .orElseThrow(NotPushable::new);
         }
     }
 
@@ -178,7 +176,7 @@ final class StepPlanner {
                 NotPushable.unless(key >= 0);
                 return Step.columnAt(key, "", keys.get(key).type());
             }
-            measures.add(measureOf(expr, rows));
+            measures.add(rows.measureOf(expr));
             NotPushable.unless(SortedRollup.supports(measures.getLast()));
             return Step.columnAt(
                     keys.size() + measures.size() - 1, "", measures.getLast().resultType());
@@ -187,26 +185,6 @@ final class StepPlanner {
                 items.stream().map(item -> valueOf(item.value(), grouped)).toList();
         steps.add(new Step.Group(List.copyOf(keys), List.copyOf(measures)));
         return values;
-    }
-
-    private static Rollup.Measure measureOf(Expr expr, Rows rows) {
-        if (rows.arePartial() && Exprs.isOperation(expr, Operator.COALESCE)) {
-            Rollup.Measure sum = measureOf(expr.children().getFirst(), rows);
-            NotPushable.unless(sum.function() == Rollup.Function.SUM
-                    && expr.equals(Operator.COALESCE.of(expr.children().getFirst(), Expr.Literal.of(0))));
-            return new Rollup.Measure(Rollup.Function.SUM_OF_COUNTS, sum.column());
-        }
-        if (expr.equals(Expr.Call.of("count_star"))) {
-            return new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION);
-        }
-        if (expr instanceof Expr.Call call
-                && call.arguments().size() == 1
-                && call.equals(Expr.Call.of(call.name(), call.argument(0)))) {
-            return new Rollup.Measure(
-                    Optional.ofNullable(FUNCTIONS.get(call.name())).orElseThrow(NotPushable::new),
-                    rows.require(call.argument(0)));
-        }
-        throw new NotPushable();
     }
 
     /** Looks through casts that change no value. */
