@@ -57,6 +57,11 @@ public final class Values {
         };
     }
 
+    /** The same without decimals: the types whose values filters and bounds give as plain numbers. */
+    public static boolean isIntegral(ColumnType type) {
+        return isWhole(type) && type.kind() != ColumnType.Kind.DECIMAL;
+    }
+
     public static long span(int offset, int length) {
         return (long) offset << 32 | length;
     }

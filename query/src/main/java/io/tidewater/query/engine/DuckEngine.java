@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * One in-memory DuckDB database that holds no tables.
@@ -255,10 +255,8 @@ public final class DuckEngine implements Engine, AutoCloseable {
     }
 
     private static Path emptyFolder(Path folder) {
-        try (DirectoryStream<Path> leftovers = Files.newDirectoryStream(Files.createDirectories(folder))) {
-            for (Path leftover : leftovers) {
-                Files.delete(leftover);
-            }
+        try {
+            PathUtils.cleanDirectory(Files.createDirectories(folder));
             return folder;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -2,7 +2,6 @@ package io.tidewater.query.engine;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -17,8 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.jar.JarEntry;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
+import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Loads the native library in DuckDB's JDBC jar, once for each process. The unpacked copy serves later starts. */
@@ -50,7 +48,8 @@ final class DuckLibrary {
         }
         JarEntry entry = ((JarURLConnection) resource.openConnection()).getJarEntry();
         Path library = directory.resolve("libduckdb-%08x.so".formatted(entry.getCrc()));
-        if (Files.exists(library) && checksumOf(library) == entry.getCrc()) {
+        // A damaged copy would crash the process, or compute wrong answers.
+        if (Files.exists(library) && FileUtils.checksumCRC32(library.toFile()) == entry.getCrc()) {
             return library;
         }
         Path partial = Files.createDirectories(directory).resolve("libduckdb.partial");
@@ -62,13 +61,5 @@ final class DuckLibrary {
             written.force(true);
         }
         return Files.move(partial, library, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    /** A damaged copy would crash the process, or compute wrong answers. */
-    private static long checksumOf(Path file) throws IOException {
-        try (CheckedInputStream content = new CheckedInputStream(Files.newInputStream(file), new CRC32())) {
-            content.transferTo(OutputStream.nullOutputStream());
-            return content.getChecksum().getValue();
-        }
     }
 }

@@ -39,9 +39,7 @@ sealed interface Condition {
                 ? List.of(all.getFirst())
                 : filter.anyOf();
         ColumnType type = column.type();
-        if (Values.isWhole(type)
-                && type.kind() != ColumnType.Kind.DECIMAL
-                && all.stream().allMatch(Long.class::isInstance)) {
+        if (Values.isIntegral(type) && all.stream().allMatch(Long.class::isInstance)) {
             return new OnNumbers(
                     column,
                     filter.lower() instanceof Long lower ? lower : Long.MIN_VALUE,

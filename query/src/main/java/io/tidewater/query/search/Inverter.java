@@ -1,11 +1,9 @@
 package io.tidewater.query.search;
 
+import io.tidewater.query.column.Bytes;
 import io.tidewater.query.column.Values;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +15,6 @@ import org.apache.lucene.util.MSBRadixSorter;
  * term's postings apart as they come, which costs several times more. One thread uses it.
  */
 final class Inverter {
-    private static final VarHandle BIG_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     /** By byte: its small form if it is an ASCII letter or digit, 0 for other ASCII, and -1 for the rest. */
     private static final byte[] FOLDED = foldedBytes();
@@ -100,7 +97,7 @@ final class Inverter {
     }
 
     private void addWord(byte[] bytes, int start, int length) {
-        long head = (long) BIG_LONG.get(bytes, start) & (length < Long.BYTES ? ~(-1L >>> (8 * length)) : -1);
+        long head = (long) Bytes.BIG_LONG.get(bytes, start) & (length < Long.BYTES ? ~(-1L >>> (8 * length)) : -1);
         int slot = slotOf(head, bytes, start, length);
         int term = slots[slot] - 1;
         // No word has a zero byte, so a short one is told apart by its head alone.

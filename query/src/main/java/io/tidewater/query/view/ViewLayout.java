@@ -2,8 +2,8 @@ package io.tidewater.query.view;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.query.column.Values;
 import io.tidewater.query.sql.plan.ViewPlan;
-import io.tidewater.query.stage.piece.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +75,6 @@ record ViewLayout(
             return timeKey.column;
         }
         Column first = stored.partialColumns().getFirst();
-        return stored.keyCount() > 0 && Bounds.areKeptFor(first.type()) ? first : null;
+        return stored.keyCount() > 0 && Values.isIntegral(first.type()) ? first : null;
     }
 }

@@ -1,13 +1,13 @@
 package io.tidewater.query.view;
 
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Values;
 import io.tidewater.query.rollup.Rollup;
 import io.tidewater.query.rollup.SortedRollup;
 import io.tidewater.query.sql.plan.Rollups;
 import io.tidewater.query.sql.tree.Expr;
 import io.tidewater.query.sql.tree.Relation;
 import io.tidewater.query.sql.tree.Select;
-import io.tidewater.query.stage.piece.Bounds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -76,7 +76,7 @@ final class ViewRollups {
         ViewLayout.TimeKey bucket = time != null && time.column().equals(column) && isRounded(time) ? time : null;
         Expr rounded = bucket != null && value instanceof Expr.Call rounding ? rounding.argument(1) : value;
         Column input = rounded instanceof Expr.Name name ? inputOf(name).orElse(null) : null;
-        return input != null && Bounds.areKeptFor(column.type()) && input.type().equals(column.type())
+        return input != null && Values.isIntegral(column.type()) && input.type().equals(column.type())
                 ? new Rollup.Key(input, bucket == null ? 1 : bucket.step())
                 : null;
     }

@@ -40,10 +40,6 @@ final class Functions {
         return expr.contains(node -> is(node, Kind.AGGREGATE));
     }
 
-    static boolean hasVolatile(Expr expr) {
-        return expr.contains(node -> is(node, Kind.VOLATILE));
-    }
-
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
     static boolean isPerRow(Expr expr) {
         return expr.nodes().allMatch(node -> switch (node) {

@@ -1,7 +1,6 @@
 package io.tidewater.query.sql.plan;
 
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.query.column.Values;
 import io.tidewater.query.sql.plan.Conditions.Condition;
 import io.tidewater.query.sql.tree.Expr;
@@ -64,7 +63,7 @@ record IndexedTable(
         }
         return Optional.of(key.value())
                 .flatMap(value -> value instanceof Expr.Name name ? fields.apply(name) : Optional.empty())
-                .filter(column -> Values.isWhole(column.type()) && column.type().kind() != ColumnType.Kind.DECIMAL)
+                .filter(column -> Values.isIntegral(column.type()))
                 .orElseThrow(NotPushable::new);
     }
 }

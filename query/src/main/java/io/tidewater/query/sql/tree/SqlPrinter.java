@@ -37,10 +37,6 @@ public final class SqlPrinter {
         return new SqlPrinter(true).expr(expr).out.toString();
     }
 
-    public static String display(Query query) {
-        return new SqlPrinter(true).query(query).out.toString();
-    }
-
     private SqlPrinter query(Query query) {
         if (!query.ctes().isEmpty()) {
             text(query.ctes().stream().anyMatch(Query.Cte::recursive) ? "WITH RECURSIVE " : "WITH ");

@@ -6,6 +6,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Codec;
+import io.tidewater.query.column.Values;
 import io.tidewater.spi.fanout.Codecs;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -41,13 +42,6 @@ public final class Bounds {
         return entries;
     }
 
-    public static boolean areKeptFor(ColumnType type) {
-        return switch (type.kind()) {
-            case INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
-            default -> false;
-        };
-    }
-
     /** A value of a column that has bounds, in their terms. */
     public static long valueAt(ColumnVector column, int row) {
         ColumnType.Kind kind = column.type().kind();
@@ -60,7 +54,7 @@ public final class Bounds {
         int length = 0;
         for (int index = 0; index < block.columnCount(); index++) {
             ColumnVector column = block.column(index);
-            if (!areKeptFor(column.type())) {
+            if (!Values.isIntegral(column.type())) {
                 continue;
             }
             long low = Long.MAX_VALUE;

@@ -8,6 +8,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
+import io.tidewater.query.column.Values;
 import io.tidewater.query.engine.Results;
 import io.tidewater.query.filter.RowFilter;
 import java.lang.foreign.MemorySegment;
@@ -55,7 +56,7 @@ public final class Picker {
     public void filter(ColumnBatch block, Bounds bounds) {
         for (Sieve.Span span : sieve.spans) {
             int index = count == 0 || span.keepsAll(bounds) ? -1 : block.indexOf(span.fieldId());
-            if (index >= 0 && Bounds.areKeptFor(block.column(index).type())) {
+            if (index >= 0 && Values.isIntegral(block.column(index).type())) {
                 narrow(block.column(index), span);
             }
         }

@@ -1,9 +1,8 @@
 package io.tidewater.query.stage.store;
 
-import io.tidewater.core.PartitionId;
+import io.tidewater.core.Rendezvous;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -25,8 +24,6 @@ public record Owners(Set<String> running, String self) {
         if (running.contains(piece.writer())) {
             return piece.writer();
         }
-        return running.stream()
-                .max(Comparator.comparingInt(node -> PartitionId.ofProducer(node + piece.key(), Integer.MAX_VALUE)))
-                .orElse(self);
+        return Rendezvous.first(running, piece.key()).orElse(self);
     }
 }
