@@ -31,6 +31,10 @@ public record Member(
         /** Not answering. It may come back. */
         DOWN,
         /** An operator has declared its disk lost for good, so recovery no longer waits for it. */
-        GONE
+        GONE;
+
+        public boolean isRunning() {
+            return this == UP || this == LEAVING;
+        }
     }
 }

@@ -232,6 +232,6 @@ final class ReadPlanner {
     }
 
     static boolean isRunning(@Nullable Member member) {
-        return member != null && (member.state() == Member.State.UP || member.state() == Member.State.LEAVING);
+        return member != null && member.state().isRunning();
     }
 }

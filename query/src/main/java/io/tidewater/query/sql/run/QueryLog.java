@@ -6,7 +6,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
@@ -113,7 +112,7 @@ final class QueryLog implements AutoCloseable {
     /** Nodes that do not answer are left out. */
     private Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
         List<CompletableFuture<Summaries>> answers = cluster.state().members().values().stream()
-                .filter(member -> member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
+                .filter(member -> member.state().isRunning())
                 .map(member -> inquire(member.id(), "").exceptionally(_ -> new Summaries(member.id(), List.of())))
                 .toList();
         return answers.stream()

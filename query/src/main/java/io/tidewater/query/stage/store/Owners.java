@@ -11,8 +11,7 @@ public record Owners(Set<String> running, String self) {
     public static Owners of(ClusterState state, Set<String> failed, String self) {
         Set<String> running = HashSet.newHashSet(state.members().size());
         for (Member member : state.members().values()) {
-            if ((member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
-                    && !failed.contains(member.id())) {
+            if (member.state().isRunning() && !failed.contains(member.id())) {
                 running.add(member.id());
             }
         }
