@@ -23,8 +23,8 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Picks the rows that meet some {@link ColumnFilter}s, without DuckDB, and packs their columns, or a {@link Rollup} of them, into batches. One thread
- * uses it.
+ * Picks the rows that meet some {@link ColumnFilter}s, without DuckDB, and packs their columns, or a {@link Rollup} of
+ * them, into batches. One thread uses it.
  */
 public final class RowFilter {
     private static final int BATCH_BYTES = 256 << 10;

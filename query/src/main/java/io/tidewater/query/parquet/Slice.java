@@ -15,7 +15,10 @@ import java.util.function.ToLongFunction;
 /** As many rows as are sorted in memory at once. They are loaded one column at a time. */
 record Slice(int rowCount, long sizeBytes, Supplier<Loader> open) {
     interface Loader {
-        /** Adds the field's value in each row, in the same order for every field. It adds a part at a time, and then runs {@code afterPart}. */
+        /**
+         * Adds the field's value in each row, in the same order for every field. It adds a part at a time, and then
+         * runs {@code afterPart}.
+         */
         void load(int fieldId, Values into, Runnable afterPart) throws IOException;
     }
 

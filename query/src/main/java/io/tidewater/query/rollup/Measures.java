@@ -62,7 +62,10 @@ final class Measures {
         Arrays.fill(rowCounts, from, to, 0);
     }
 
-    /** One measure of every group. A sum of whole numbers is kept as the sums of their lowest 32 bits, their next 32, and the rest. */
+    /**
+     * One measure of every group. A sum of whole numbers is kept as the sums of their lowest 32 bits, their next 32,
+     * and the rest.
+     */
     private static final class State {
         private final Rollup.Measure measure;
         private final Rollup.Function function;

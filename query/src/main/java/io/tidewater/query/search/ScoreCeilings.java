@@ -11,7 +11,10 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.MultiTermQuery;
 import org.jspecify.annotations.Nullable;
 
-/** Passes over the hits of one piece whose score, going by the index alone, is sure to be too low. Their texts are never read. A ceiling is added up just as a score is, so rounding cannot put it below one. */
+/**
+ * Passes over the hits of one piece whose score, going by the index alone, is sure to be too low. Their texts are never
+ * read. A ceiling is added up just as a score is, so rounding cannot put it below one.
+ */
 final class ScoreCeilings implements Candidates {
     /** How often a term is in a document, or more. The documents never fall from call to call. */
     private interface Counter {

@@ -23,8 +23,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * A worker's small rollups of files or their parts, and of the hot ranges that each task had to read. Every cut that was asked for lies
- * between two such pieces, so they serve any coordinator's next query. Any thread may call.
+ * A worker's small rollups of files or their parts, and of the hot ranges that each task had to read. Every cut that
+ * was asked for lies between two such pieces, so they serve any coordinator's next query. Any thread may call.
  */
 final class KeptRollups {
     private static final int MAX_HOT_PIECES = 32;

@@ -41,8 +41,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
- * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL, and whether it was
- * NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
+ * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
+ * and whether it was NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
  */
 final class Inserts {
     /** What to write, and the cut at which it was read. */

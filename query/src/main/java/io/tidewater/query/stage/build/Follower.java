@@ -16,8 +16,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Makes one piece for each of the {@link Marks}, from the new rows of all partitions that this node leads. It reads only the hot tier and
- * never waits for the store: a partition that needs files, or whose rows fail, goes to the {@link CatchUp}.
+ * Makes one piece for each of the {@link Marks}, from the new rows of all partitions that this node leads. It reads
+ * only the hot tier and never waits for the store: a partition that needs files, or whose rows fail, goes to the {@link
+ * CatchUp}.
  */
 final class Follower implements Duty.Task {
     /** What a mark still has after so many steps is a backlog, and goes with the next so as not to delay other partitions. */
