@@ -3,7 +3,6 @@ package io.tidewater.query;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.PartitionId;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -39,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -53,7 +51,7 @@ final class TableModel {
     private final List<HotBatch> rows = new ArrayList<>();
     private final List<Assignment> assignments = new ArrayList<>();
     private final Map<String, Member> members = new HashMap<>();
-    private final List<Consumer<ClusterState>> stateListeners = new CopyOnWriteArrayList<>();
+    private final ReadOnlyCluster controller = new ReadOnlyCluster(() -> this.state);
     private final List<LongConsumer> progressListeners = new CopyOnWriteArrayList<>();
     private final List<LongConsumer> versionListeners = new CopyOnWriteArrayList<>();
     private final long[] replicated;
@@ -156,7 +154,7 @@ final class TableModel {
                 incarnation,
                 Map.copyOf(members),
                 dropped ? Map.of() : Map.of(definition.id(), placement));
-        stateListeners.forEach(listener -> listener.accept(state));
+        controller.announce();
     }
 
     /** The truth: these columns of every row within the cut. */
@@ -298,49 +296,6 @@ final class TableModel {
     }
 
     Cluster cluster() {
-        return new Cluster() {
-            @Override
-            public ClusterState state() {
-                return state;
-            }
-
-            @Override
-            public void subscribe(Consumer<ClusterState> listener) {
-                stateListeners.add(listener);
-                listener.accept(state);
-            }
-
-            @Override
-            public CompletableFuture<ClusterState> refresh(Deadline deadline) {
-                return CompletableFuture.completedFuture(state);
-            }
-
-            @Override
-            public CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public void activate(Map<PartitionId, Integer> epochs) {}
-
-            @Override
-            public void requestEpochs(Map<PartitionId, Integer> epochs) {}
-
-            @Override
-            public void suspect(String nodeId) {}
-
-            @Override
-            public void reportCaughtUp(boolean caughtUp) {}
-        };
+        return controller;
     }
 }

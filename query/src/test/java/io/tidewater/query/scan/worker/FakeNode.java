@@ -2,7 +2,6 @@ package io.tidewater.query.scan.worker;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.PartitionId;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.query.engine.DuckEngine;
@@ -10,7 +9,6 @@ import io.tidewater.query.scan.Scans;
 import io.tidewater.query.scan.coordinator.RepeatedRollups;
 import io.tidewater.query.scan.coordinator.ScanService;
 import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
@@ -18,22 +16,19 @@ import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.LoopbackNode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A real scan service and engine on real sockets, over a log, a catalog and a controller that a test steers. */
-final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
+/** A real scan service and engine on real sockets, over a log and a catalog that a test steers. */
+final class FakeNode implements HotTier, Catalog, AutoCloseable {
     final LoopbackNode network;
     final DuckEngine engine;
     final SparseCache cache;
@@ -54,20 +49,17 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
     /** Whether a pin that may stop early does so after one partition. */
     volatile boolean pinsInSteps;
 
-    volatile Consumer<ClusterState> listener;
-
     private final FakeTable table;
-    private final Supplier<ClusterState> state;
 
-    FakeNode(String id, Path directory, Path store, FakeTable table, Supplier<ClusterState> state) {
+    FakeNode(String id, Path directory, Path store, FakeTable table, Cluster cluster) {
         this.table = table;
-        this.state = state;
+
         network = new LoopbackNode(id, directory, Map.of());
         engine = new DuckEngine(network.context());
         cache = new SparseCache(store, directory);
-        worker = new Worker(network.context(), engine, this, this, this, cache);
-        scans = new ScanService(network.context(), engine, this, this, cache, worker);
-        remembering = new RepeatedRollups(scans, this, 1 << 20);
+        worker = new Worker(network.context(), engine, cluster, this, this, cache);
+        scans = new ScanService(network.context(), engine, cluster, this, cache, worker);
+        remembering = new RepeatedRollups(scans, cluster, 1 << 20);
     }
 
     double metric(String name) {
@@ -164,16 +156,6 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
     }
 
     @Override
-    public ClusterState state() {
-        return state.get();
-    }
-
-    @Override
-    public void subscribe(Consumer<ClusterState> newListener) {
-        listener = newListener;
-    }
-
-    @Override
     public void close() {
         scans.close();
         engine.close();
@@ -197,46 +179,6 @@ final class FakeNode implements HotTier, Catalog, Cluster, AutoCloseable {
 
     @Override
     public void sealNow(long tableId) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<ClusterState> refresh(Deadline deadline) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> createTable(TableDefinition definition, Deadline deadline) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> alterTable(TableDefinition definition, Deadline deadline) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void activate(Map<PartitionId, Integer> epochs) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void requestEpochs(Map<PartitionId, Integer> epochs) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void suspect(String nodeId) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void reportCaughtUp(boolean caughtUp) {
         throw new UnsupportedOperationException();
     }
 }

@@ -22,20 +22,12 @@ import io.tidewater.query.scan.ScanRequest;
 import io.tidewater.query.scan.Scans;
 import io.tidewater.query.scan.task.Job;
 import io.tidewater.query.scan.task.ScanProtocol;
-import io.tidewater.spi.cluster.Assignment;
-import io.tidewater.spi.cluster.ClusterState;
-import io.tidewater.spi.cluster.Member;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
-import io.tidewater.spi.testing.LoopbackNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,12 +47,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans whose nodes die or lag in mid-task, or whose files cannot be had. Row N has the number N. */
 class ScanRecoveryTest {
-    private static final List<String> IDS = List.of("n0", "n1", "n2");
+
     private static final Schema SCHEMA = SampleRows.schema(1, BIGINT, TIMESTAMP, TEXT);
 
-    private final List<FakeNode> nodes = new ArrayList<>();
     private final CompletableFuture<Void> thaw = new CompletableFuture<>();
     private FakeTable table;
+    private List<FakeNode> nodes;
     private long rowCount;
 
     @BeforeEach
@@ -68,17 +60,7 @@ class ScanRecoveryTest {
         List<Column> columns = SCHEMA.columns();
         table = new FakeTable(
                 SampleRows.table(3, columns.get(1).fieldId(), columns.get(0).fieldId(), SCHEMA), directory);
-        Map<String, Member> members = new HashMap<>();
-        IDS.forEach(id ->
-                members.put(id, new Member(id, 1, "", "", "", Set.of(Member.Role.values()), Member.State.UP, true)));
-        List<Assignment> leaders =
-                IDS.stream().map(id -> new Assignment(1, id, 1, IDS, IDS)).toList();
-        ClusterState state =
-                new ClusterState(1, 1, members, Map.of(1L, new TablePlacement(table.definition, leaders, "n0", 1)));
-        for (String id : IDS) {
-            nodes.add(new FakeNode(id, Files.createDirectory(directory.resolve(id)), directory, table, () -> state));
-        }
-        LoopbackNode.introduce(nodes.stream().map(node -> node.network).toList());
+        nodes = new FakeCluster(table, directory).nodes;
     }
 
     @AfterEach
