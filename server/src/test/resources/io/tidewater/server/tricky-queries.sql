@@ -211,3 +211,22 @@ SELECT id FROM facts WHERE k = 3 ORDER BY id LIMIT '3'
 SELECT id FROM facts WHERE k = 3 ORDER BY id OFFSET 20
 SELECT hour, g, n, big FROM hourly WHERE g IN (1, 2) AND hour > '2026-03-27 03:30' AND hour <= '2026-03-27 09:30' ORDER BY hour DESC, g LIMIT 5
 SELECT "1" FROM (SELECT 1, k AS "1" FROM facts) WHERE "1" = 1
+
+-- The ends of each type's range, where Java computes in DuckDB's place.
+SELECT k, sum(n), sum(big), sum(m), sum(x), sum(r), min(big), max(n), min(m), min(ts) FROM edges GROUP BY k
+SELECT k, sum(w), sum(big), sum(x), min(x), max(x), min(r), max(r) FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01' GROUP BY k
+SELECT k, sum(w), min(x), max(x), min(r), max(r), min(w), max(s) FROM edges GROUP BY k
+SELECT big, n, m, count(*) FROM edges GROUP BY big, n, m
+SELECT big, count(*) FROM edges WHERE big IN (-9223372036854775807, 9223372036854775807, 0) GROUP BY big
+SELECT big, count(*) FROM edges WHERE big < -1 AND n > -2147483649 AND n < 2147483648 GROUP BY big
+SELECT count(*) FROM edges WHERE big < -9223372036854775808
+SELECT count(*) FROM edges WHERE big <= -9223372036854775807 AND big > -9223372036854775808
+SELECT date_trunc('second', ts), date_trunc('day', ts), count(*) FROM edges WHERE ts < '1970-01-01' GROUP BY 1, 2
+SELECT date_trunc('hour', ts), count(*) FROM edges WHERE ts >= '1969-12-31 23:00' GROUP BY 1
+SELECT s, w, big, count(*) FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01' GROUP BY s, w, big
+SELECT x, r, count(*) FROM edges GROUP BY x, r
+SELECT id FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01' ORDER BY x DESC, r, id LIMIT 45
+SELECT id FROM (SELECT * FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01') ORDER BY r DESC NULLS FIRST, x, id LIMIT 50 OFFSET 20
+SELECT id FROM (SELECT * FROM edges WHERE k IN (0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11) AND ts >= '1600-01-01') ORDER BY w, m DESC, id LIMIT 50
+SELECT id FROM edges ORDER BY s DESC, big, id LIMIT 40
+SELECT count(*) FROM edges WHERE s IN ('', 'a ', '😀', 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaab')

@@ -72,6 +72,13 @@ public final class SampleTables {
                 client.whenReached("durable", written).join();
             }
         }
+        create(
+                "edges",
+                "id BIGINT NOT NULL, k BIGINT, ts TIMESTAMP, n INTEGER, big BIGINT, x DOUBLE, r REAL,"
+                        + " m DECIMAL(18,2), w DECIMAL(38,0), s TEXT",
+                "partitions = 3, time = 'ts', key = 'k'");
+        client.whenReached("durable", write("edges", 0, 20, this::edge)).join();
+        write("edges", 1, 20, this::edge);
     }
 
     private void create(String table, String columns, String options) throws SQLException {
@@ -143,6 +150,31 @@ public final class SampleTables {
 
     private Object[] dimension(int id) {
         return new Object[] {(long) id, random.nextInt(10) + 2, word(), BigDecimal.valueOf(random.nextInt(50), 1)};
+    }
+
+    /** The ends of each type's range, and values that sort or compare in a way of their own. */
+    private Object[] edge(int id) {
+        return new Object[] {
+            (long) id,
+            (long) random.nextInt(20),
+            oneOf(
+                    LocalDateTime.parse("1601-01-01T00:00"),
+                    LocalDateTime.parse("1969-12-31T23:59:59.999999"),
+                    LocalDateTime.parse("1970-01-01T00:00"),
+                    LocalDateTime.parse("9999-12-31T23:59:59.999999")),
+            oneOf(Integer.MIN_VALUE, -1, 0, Integer.MAX_VALUE),
+            oneOf(Long.MIN_VALUE, Long.MIN_VALUE + 1, -1L, 0L, Long.MAX_VALUE),
+            oneOf(Double.NaN, -0.0, 0.0, -1.5, 2.0, 0.25, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY),
+            oneOf(Float.NaN, -0f, 0f, -1.5f, -2f, 0.25f, Float.NEGATIVE_INFINITY),
+            new BigDecimal(oneOf("-9999999999999999.99", "-0.01", "0.00", "9999999999999999.99")),
+            new BigDecimal(oneOf("-" + "9".repeat(35), "-18446744073709551616", "-1", "0", "18446744073709551615")),
+            oneOf("", " ", "a", "a ", "\uFFFD", "\uD83D\uDE00", "a".repeat(70), "a".repeat(70) + "b")
+        };
+    }
+
+    @SafeVarargs
+    private <T> T oneOf(T... values) {
+        return values[random.nextInt(values.length)];
     }
 
     private String word() {
