@@ -3,7 +3,6 @@ package io.tidewater.query.scan.coordinator;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -55,7 +54,7 @@ public final class RepeatedRollups implements Scans {
                 RollupQuestion.of(Job.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
         Answer earlier = answers.getIfPresent(question.shape());
-        if (earlier == null || !question.isServedBy(earlier) || !leadsTo(earlier.ranges(), cut)) {
+        if (earlier == null || !question.isServedBy(earlier) || !earlier.isPartOf(all)) {
             return new Remembered(question, all, List.of(), scans.scan(request, deadline));
         }
         ScanRequest rest = new ScanRequest(
@@ -66,18 +65,6 @@ public final class RepeatedRollups implements Scans {
     @Override
     public Result scanLocally(ScanRequest request, Deadline deadline) {
         return scans.scanLocally(request, deadline);
-    }
-
-    /** A new epoch may follow the loss of more disks than a row survives. The row must then not live on here. */
-    private static boolean leadsTo(PositionRanges earlier, Cut cut) {
-        for (int range = 0; range < earlier.size(); range++) {
-            long position = cut.position(earlier.partition(range));
-            if (position < earlier.through(range)
-                    || Position.epoch(position) != Position.epoch(earlier.through(range))) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Gives the known rows and then the scan's, and keeps their merge if the scan ends well. */

@@ -1,5 +1,6 @@
 package io.tidewater.query.scan.task;
 
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -35,6 +36,26 @@ public record RollupQuestion(Shape shape, long lower) {
      * @param ranges empty for a file
      */
     public record Answer(long lower, PositionRanges ranges, List<ColumnBatch> rows) {
+        /**
+         * Whether its ranges lie within these, and those end in the same epochs. A new epoch may follow the loss of more
+         * disks than a row survives. Its ranges then span the lost row, which must not live on here.
+         */
+        public boolean isPartOf(PositionRanges wanted) {
+            if (!wanted.encloses(ranges)) {
+                return false;
+            }
+            for (int range = 0, outer = 0; range < ranges.size(); range++) {
+                while (wanted.partition(outer) < ranges.partition(range)
+                        || wanted.through(outer) < ranges.through(range)) {
+                    outer++;
+                }
+                if (Position.epoch(wanted.through(outer)) != Position.epoch(ranges.through(range))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         public int weightBytes() {
             return ENTRY_BYTES
                     + RANGE_BYTES * ranges.size()

@@ -69,7 +69,7 @@ final class KeptRollups {
             PositionRanges rest = wanted;
             for (Answer piece :
                     Objects.requireNonNullElse(ofHotTier.getIfPresent(question.shape()), List.<Answer>of())) {
-                if (question.isServedBy(piece) && rest.encloses(piece.ranges())) {
+                if (question.isServedBy(piece) && piece.isPartOf(rest)) {
                     question.rowsFrom(piece).forEach(out);
                     rest = rest.minus(piece.ranges());
                 }

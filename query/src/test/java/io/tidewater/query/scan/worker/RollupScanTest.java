@@ -117,6 +117,21 @@ class RollupScanTest extends ScanFixture {
         assertThat(files).map(count -> count > 0).containsExactly(true, false, true);
     }
 
+    @Test
+    void aKeptRollupDoesNotCountRowsThatARecoveryLost() {
+        Rollup rollup = new Rollup(List.of(), List.of(new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION)));
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment("r", Statement.of("SELECT count(*) FROM r"), rollup);
+        for (int round = 0; round < 2; round++) {
+            write(50, 30);
+            Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
+            assertThat(Results.rowsOf(result.drain()).stream()
+                            .mapToLong(row -> (Long) row.getFirst())
+                            .sum())
+                    .isEqualTo(expected(table.cut(), null).size());
+            table.loseBacklog(1);
+        }
+    }
+
     private Map<Object, BigDecimal> totalsOf(Cut cut, List<ColumnFilter> filters, ScanRequest.Fragment fragment) {
         Map<Object, BigDecimal> totals = new HashMap<>();
         Scans coordinator = nodes.get(random.nextInt(nodes.size())).remembering;
