@@ -69,15 +69,9 @@ at the catalog's ends.
 
 ## Half an hour under load
 
-`bench halyard --scale 0.05 --seconds 1800` ran on three nodes at commit 0c5c62f: 135M rows at 75,000 a second, with all 27,192
-answers right. Other work kept the machine's load average between 55 and 270, so the latencies show a trend at best.
+The first run of 30 minutes had a twentieth of `halyard`'s rate, on an overloaded machine, and showed only that files level off. The second
+had the [full rate of rows](../docs/history.md#half-an-hour-under-load). Its first attempt, with the workload's own 45,000 batches a second, fell behind
+by 33 s in five minutes. The nodes were 60% idle and refused nothing, so we blamed the generator's tunnel and made batches larger, which cured it.
 
-| Minutes | 1 to 10 | 10 to 20 | 20 to 30 |
-|---|---|---|---|
-| Data files of `meter_readings`, sampled each minute | 10 to 24 | 13 to 27 | 15 to 27 |
-| Data files of `sensor_readings` | 3 to 9 | 7 to 12 | 9 to 22 |
-| Write-to-answer: median of the 5 s p99s | 55 ms | 75 ms | 71 ms |
-| View read: the same | 72 ms | 86 ms | 85 ms |
-
-The counts include the large files, which must grow with the data. A node's log stayed at about 513 MiB, and its resident memory at
-1.2 to 1.3 GiB. The run was a twentieth of the full rate, so it says nothing about keeping up at that rate.
+Its audit scanned 55 GB that were mostly not cached, and the nodes ran up to 13 tasks at once where 6 were meant. Every task was slow, since
+the stores were, so every task was hedged. A task of a large scan is now hedged only on a node that has none of its own waiting.

@@ -35,6 +35,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * Prints the catalog's figures at scale. The files are synthetic, and the store is in this process's heap.
@@ -65,7 +66,7 @@ public final class CatalogMeasurements {
                         Integer.parseInt(arguments[3]));
             default -> throw new IllegalArgumentException("Unknown measurement " + arguments[0]);
         }
-        Files.delete(directory);
+        PathUtils.deleteDirectory(directory);
     }
 
     private static void entries(int days, int filesPerDay) {
