@@ -108,10 +108,15 @@ class HandoffTest {
                     }
                     acks.add(producers.get(index).send(batch.build()));
                 }
-                Query query = Query.of(
-                                "SELECT producer, count(*) AS n, sum(number)::BIGINT AS total FROM events GROUP BY 1")
-                        .after(acks.stream().map(ack -> ack.join().token()).toArray(Token[]::new));
-                Optional<String> wrong = compare(client.query(query).toList(), written);
+                Token[] tokens = acks.stream().map(ack -> ack.join().token()).toArray(Token[]::new);
+                // A repeated aggregate reads only new rows, so the second is another statement each time.
+                Optional<String> wrong = Stream.of("", "WHERE producer + number <> -" + (round + 1))
+                        .map(filter -> Query.of(
+                                        "SELECT producer, count(*) AS n, sum(number)::BIGINT AS total FROM events %s GROUP BY 1"
+                                                .formatted(filter))
+                                .after(tokens))
+                        .flatMap(query -> compare(client.query(query).toList(), written).stream())
+                        .findFirst();
                 if (wrong.isPresent()) {
                     return wrong;
                 }
