@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.PartitionLogs;
@@ -9,6 +10,11 @@ interface Interposer {
     Interposer NONE = new Interposer() {};
 
     default Catalog catalogForQueries(Catalog real) {
+        return real;
+    }
+
+    /** Writes and cuts look their tables up in this one. */
+    default Cluster clusterForTables(Cluster real) {
         return real;
     }
 

@@ -135,7 +135,7 @@ public final class Node implements AutoCloseable {
         List<SystemTable> systemTables = new ArrayList<>(new ClusterTables(cluster, reports, laterStages::join).all());
         systemTables.addAll(lake.systemTables());
         RowWriter inserts =
-                (tableId, batch, level, deadline) -> laterWrites.join().write(tableId, batch, level, deadline);
+                (table, batch, level, deadline) -> laterWrites.join().write(table, batch, level, deadline);
         QueryPart query = own(QueryPart.start(
                 context,
                 engine,
@@ -162,7 +162,7 @@ public final class Node implements AutoCloseable {
                 0,
                 Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
-        Tables tables = new Tables(cluster);
+        Tables tables = new Tables(interposer.clusterForTables(cluster));
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources = new StageSources(
                 interposer.logsForStages(log.logs()),

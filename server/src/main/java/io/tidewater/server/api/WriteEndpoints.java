@@ -37,6 +37,8 @@ public final class WriteEndpoints {
     /** Decoding a body larger than this would hold a virtual thread's carrier for too long. */
     private static final int SMALL_BODY_BYTES = 64 << 10;
 
+    private record Decoded(TableDefinition table, ColumnBatch batch) {}
+
     private final Services services;
 
     public WriteEndpoints(Services services, HttpRoutes routes) {
@@ -91,9 +93,9 @@ public final class WriteEndpoints {
         TablePlacement placement = services.tables()
                 .byNameOrId(tableName, arguments.tableId(), deadline)
                 .join();
-        TableDefinition table = placement.definition();
-        exchange.access().require(Access.Right.WRITE, table);
-        ColumnBatch batch = decode(exchange, table.schema());
+        exchange.access().require(Access.Right.WRITE, placement.definition());
+        Decoded decoded = decodeAsLatest(exchange, placement.definition(), deadline);
+        TableDefinition table = decoded.table();
         int partition = producer.isEmpty()
                 ? services.writes().anyPartition(placement)
                 : PartitionId.ofProducer(producer, table.partitionCount());
@@ -110,7 +112,7 @@ public final class WriteEndpoints {
                                 deadline.remainingMillis(),
                                 rows),
                         exchange.access());
-        return send.apply(batch)
+        return send.apply(decoded.batch())
                 .exceptionallyCompose(
                         failure -> TidewaterException.from(failure).code() == ErrorCode.SEQUENCE_REUSED
                                 ? CompletableFuture.supplyAsync(
@@ -142,6 +144,25 @@ public final class WriteEndpoints {
             }
         }
         throw TidewaterException.from(reused);
+    }
+
+    /** This node may have missed an ALTER TABLE, so it asks the controller before it blames a row. */
+    private Decoded decodeAsLatest(Exchange exchange, TableDefinition known, Deadline deadline) {
+        try {
+            return new Decoded(known, decode(exchange, known.schema()));
+        } catch (CompletionException e) {
+            if (TidewaterException.from(e).code() != ErrorCode.INVALID_ROW) {
+                throw e;
+            }
+            TableDefinition latest = services.tables()
+                    .withSchema(known.id(), known.schema().version() + 1, deadline)
+                    .join()
+                    .definition();
+            if (latest.schema().version() == known.schema().version()) {
+                throw e;
+            }
+            return new Decoded(latest, decode(exchange, latest.schema()));
+        }
     }
 
     private ColumnBatch decode(Exchange exchange, Schema schema) {

@@ -34,7 +34,7 @@ public final class Tables {
     }
 
     /**
-     * The table with this version of its schema, which a cut from another node may name before this one has heard of it. If the
+     * The table with this version of its schema, which a cut or a write may use before this node has heard of it. If the
      * controller does not know that version either, the table is returned as it is.
      */
     public CompletableFuture<TablePlacement> withSchema(long tableId, int schemaVersion, Deadline deadline) {
@@ -45,7 +45,7 @@ public final class Tables {
                             if (failure != null) {
                                 throw new TidewaterException(
                                         ErrorCode.UNAVAILABLE,
-                                        "This node does not know the cut's schema and cannot reach the controller",
+                                        "This node may have missed a change to the table and cannot reach the controller",
                                         failure);
                             }
                             return fresh.table(tableId);

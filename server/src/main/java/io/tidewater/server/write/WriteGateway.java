@@ -45,8 +45,8 @@ public final class WriteGateway implements RowWriter {
     /** How long a replaced leader is given to answer a write that cannot be sent again. */
     private static final long HANDOVER_MILLIS = 1_000;
 
-    private static final Method<WriteRequest, WriteAck> FORWARD =
-            new Method<>(710, "write", Method.Lane.BULK, WriteRequest.CODEC, WriteAck.CODEC);
+    private static final Method<ForwardedWrite, WriteAck> FORWARD =
+            new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC);
     private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS =
             Method.of(711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
 
@@ -70,7 +70,7 @@ public final class WriteGateway implements RowWriter {
         this.catalog = catalog;
         this.router = router;
         this.stages = stages;
-        node.peers().serve(FORWARD, (request, _) -> logs.append(request));
+        node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> logs.status(request).thenApply(this::withLevel));
     }
 
@@ -90,16 +90,18 @@ public final class WriteGateway implements RowWriter {
         verify(table, given, access);
         WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-        return new Forwarding(request, deadline).run().thenCompose(ack -> reachLevel(ack, request.level(), deadline));
+        return new Forwarding(table.schema().version(), request, deadline)
+                .run()
+                .thenCompose(ack -> reachLevel(ack, request.level(), deadline));
     }
 
     @Override
-    public CompletableFuture<WriteAck> write(long tableId, ColumnBatch batch, Level level, Deadline deadline) {
+    public CompletableFuture<WriteAck> write(TableDefinition table, ColumnBatch batch, Level level, Deadline deadline) {
         try {
-            TablePlacement table = cluster.state().table(tableId);
+            int partition = anyPartition(cluster.state().table(table.id()));
             return write(
-                    table.definition(),
-                    new WriteRequest(tableId, anyPartition(table), "", 0, 0, level, deadline.remainingMillis(), batch),
+                    table,
+                    new WriteRequest(table.id(), partition, "", 0, 0, level, deadline.remainingMillis(), batch),
                     Access.ALL);
         } catch (TidewaterException e) {
             return CompletableFuture.failedFuture(e);
@@ -140,6 +142,12 @@ public final class WriteGateway implements RowWriter {
                     }
                     return answer;
                 });
+    }
+
+    private CompletableFuture<WriteAck> appendForwarded(ForwardedWrite write) {
+        TablePlacement table = cluster.state().tables().get(write.request().tableId());
+        Problem refusal = table == null ? null : write.refusalUnder(table.definition());
+        return refusal == null ? logs.append(write.request()) : CompletableFuture.failedFuture(refusal.toException());
     }
 
     private WriteStatus withLevel(WriteStatus status) {
@@ -205,6 +213,7 @@ public final class WriteGateway implements RowWriter {
 
     /** One write on its way to the leader, over as many attempts as are safe. */
     private final class Forwarding {
+        private final int schemaVersion;
         private final WriteRequest request;
         private final Deadline deadline;
         private final CompletableFuture<WriteAck> result = new CompletableFuture<>();
@@ -214,7 +223,8 @@ public final class WriteGateway implements RowWriter {
         private volatile @Nullable Problem lastProblem;
         private CompletableFuture<List<Integer>> lastAttempt = CompletableFuture.completedFuture(List.of());
 
-        Forwarding(WriteRequest request, Deadline deadline) {
+        Forwarding(int schemaVersion, WriteRequest request, Deadline deadline) {
+            this.schemaVersion = schemaVersion;
             this.request = request;
             this.deadline = deadline;
         }
@@ -243,7 +253,7 @@ public final class WriteGateway implements RowWriter {
             }
             uncertain.incrementAndGet();
             lastProblem = null;
-            WriteRequest timed = request.within(deadline.remainingMillis());
+            ForwardedWrite timed = new ForwardedWrite(schemaVersion, request.within(deadline.remainingMillis()));
             lastAttempt = node.peers()
                     .call(nodeId, FORWARD, timed, deadline.remainingMillis() + ANSWER_GRACE_MILLIS)
                     .handle((ack, failure) -> {

@@ -4,10 +4,11 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Level;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.concurrent.CompletableFuture;
 
 /** Where INSERT sends its rows. */
 public interface RowWriter {
-    /** Checks a batch and writes it whole to one partition, without a producer. */
-    CompletableFuture<WriteAck> write(long tableId, ColumnBatch batch, Level level, Deadline deadline);
+    /** Checks a batch that was made under this definition, and writes it whole to one partition, without a producer. */
+    CompletableFuture<WriteAck> write(TableDefinition table, ColumnBatch batch, Level level, Deadline deadline);
 }

@@ -114,7 +114,7 @@ final class Inserts {
 
     private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
         try {
-            return query.await(writer.write(table.id(), batch, query.request().level(), query.deadline()));
+            return query.await(writer.write(table, batch, query.request().level(), query.deadline()));
         } catch (TidewaterException e) {
             throw e.problem().outcome() == null
                     ? new TidewaterException(

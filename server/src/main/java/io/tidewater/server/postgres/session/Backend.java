@@ -129,7 +129,7 @@ final class Backend {
         try {
             WriteAck ack = withGrace(deadline)
                     .await(services.writes()
-                            .write(table.id(), batch, session.variables().level(), deadline));
+                            .write(table, batch, session.variables().level(), deadline));
             noteWrite(ack.token(), ack.level());
         } catch (TidewaterException e) {
             Outcome assumed = e.code() == ErrorCode.NOT_FOUND ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN;

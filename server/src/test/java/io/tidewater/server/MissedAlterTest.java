@@ -1,0 +1,66 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes through a node that was paused or cut off while the table's columns changed. */
+class MissedAlterTest implements Interposer {
+    private volatile Cluster anyNode;
+    private volatile ClusterState lastHeard;
+
+    @Test
+    void goodRowsAreNeitherBlamedNorChanged(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), this)) {
+            cluster.sql(0, "CREATE TABLE t (n INTEGER, replaced TEXT, rounded REAL) WITH (partitions = 1)");
+            lastHeard = anyNode.state();
+            for (String change : List.of(
+                    "ALTER COLUMN n TYPE BIGINT",
+                    "DROP COLUMN replaced",
+                    "ADD COLUMN replaced TEXT",
+                    "ALTER COLUMN rounded TYPE DOUBLE",
+                    "ADD COLUMN added TEXT")) {
+                cluster.sql(0, "ALTER TABLE t " + change);
+            }
+
+            for (String row : List.of("{'n': 1}", "{'n': 5000000000}", "{'n': 2, 'added': 'a'}")) {
+                write(cluster, row).ok();
+            }
+            assertThat(write(cluster, "{'unknown': 1}").status()).isEqualTo(400);
+            List<String> misread = List.of("{'n': 3, 'replaced': 'r'}", "{'n': 4, 'rounded': 0.1}");
+            for (String row : misread) {
+                assertThat(write(cluster, row).text()).contains("UNAVAILABLE", "not_written", "retry_after_ms");
+            }
+            lastHeard = null;
+            misread.forEach(row -> write(cluster, row).ok());
+
+            assertThat(cluster.sql(0, "SELECT n, concat(added, replaced, rounded) FROM t ORDER BY n")
+                            .get("rows"))
+                    .hasToString("[[1,\"\"],[2,\"a\"],[3,\"r\"],[4,\"0.1\"],[5000000000,\"\"]]");
+        }
+    }
+
+    private static InProcessCluster.Answer write(InProcessCluster cluster, String row) {
+        return cluster.write(0, "t", "level=replicated", row.replace('\'', '"'));
+    }
+
+    @Override
+    public Cluster clusterForTables(Cluster real) {
+        anyNode = real;
+        InvocationHandler handler = (_, method, arguments) -> {
+            ClusterState old = lastHeard;
+            return old != null && method.getName().equals("state") ? old : method.invoke(real, arguments);
+        };
+        return (Cluster)
+                Proxy.newProxyInstance(Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
+    }
+}
