@@ -174,17 +174,14 @@ public final class Footer {
     }
 
     /**
-     * Checks the bytes that DuckDB, which verifies nothing, will read for a filter's fields. They must have been fetched.
-     * Row groups that the filter excludes are skipped, as DuckDB skips them.
+     * Checks the bytes that DuckDB, which verifies nothing, may read for these fields. They must have been fetched.
+     * No row group is skipped: a statement need not have the scan's filters, and DuckDB need not prune by those that it has.
      */
-    public void verify(FileSource file, Collection<Integer> fieldIds, RowFilter filter) throws IOException {
+    public void verify(FileSource file, Collection<Integer> fieldIds) throws IOException {
         readVerified(file, false);
         Bytes buffer = new Bytes();
         PageDecoder.verify(file.read(new Piece(0, 4), buffer).readInt() == MAGIC);
         for (Group group : groups) {
-            if (!mayMatch(filter, column -> group.chunks.get(column).extent())) {
-                continue;
-            }
             readVerified(file, group.indexBytes(), group.indexChecksum, buffer);
             for (int column : fieldIds.stream()
                     .map(this::indexOf)

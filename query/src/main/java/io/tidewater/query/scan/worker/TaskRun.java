@@ -221,7 +221,7 @@ final class TaskRun {
                 return new Ready(footer, null);
             }
             Path path = file.fetch(footer.piecesFor(fields));
-            footer.verify(file, fields, filter);
+            footer.verify(file, fields);
             return new Ready(footer, path);
         });
         List<Path> whole = new ArrayList<>();
