@@ -87,8 +87,7 @@ public final class ControlPart implements AutoCloseable {
             seated = service.start();
         }
         ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation);
-        // A voter registers only once it can vote again, so that a rolling restart which waits for that keeps the
-        // quorum.
+        // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);
         context.metrics()
                 .gauge(

@@ -1,5 +1,7 @@
 package io.tidewater.control;
 
+import static io.tidewater.core.Deadline.nowMillis;
+
 import io.tidewater.control.leader.Controller;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.protocol.Answer;
@@ -301,9 +303,5 @@ final class Leadership implements Controller.Effects, RecordKeeper.Leader {
 
     private static void pause(long millis) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
-    }
-
-    private static long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

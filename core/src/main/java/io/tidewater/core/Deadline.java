@@ -11,6 +11,11 @@ public record Deadline(long nanos) {
         return new Deadline(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, Integer.MAX_VALUE)));
     }
 
+    /** The time on that clock, for logic that takes it as a number. Only differences mean anything. */
+    public static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
     /** Rounded up, and never negative. */
     public int remainingMillis() {
         return (int) Math.max(0, Math.ceilDiv(nanos - System.nanoTime(), 1_000_000));
@@ -23,6 +28,13 @@ public record Deadline(long nanos) {
     /** This deadline, or one the given time from now if that is sooner. */
     public Deadline atMostMillis(long millis) {
         return remainingMillis() <= millis ? this : afterMillis(millis);
+    }
+
+    /** A copy of the future that is done by this deadline. Every failure is a {@link TidewaterException}. */
+    public <T> CompletableFuture<T> bound(CompletableFuture<T> future) {
+        return future.copy()
+                .orTimeout(remainingMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(TidewaterException.from(failure)));
     }
 
     /** Blocks for a result. Every failure is a {@link TidewaterException}. */

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * The text of a token: URL-safe base64, without padding, of these bytes.
@@ -91,9 +90,7 @@ final class TokenText {
     }
 
     private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
+        return Checksums.crc32c(ByteBuffer.wrap(bytes, 0, length));
     }
 
     private static void putPosition(ByteBuffer out, long position) {

@@ -2,13 +2,13 @@ package io.tidewater.log;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tidewater.core.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32C;
 
 /**
  * Names the cluster incarnation that this node's logs belong to. The controller's client reads it before the
@@ -52,8 +52,8 @@ final class IncarnationFile {
 
     /** One flipped bit can turn a digit into another, so a checksum follows. */
     private static String textOf(long incarnation) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(Long.toString(incarnation).getBytes(US_ASCII));
-        return incarnation + " " + Long.toHexString(checksum.getValue());
+        return incarnation + " "
+                + Integer.toHexString(
+                        Checksums.crc32c(Long.toString(incarnation).getBytes(US_ASCII)));
     }
 }

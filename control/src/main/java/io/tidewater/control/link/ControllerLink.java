@@ -1,5 +1,7 @@
 package io.tidewater.control.link;
 
+import static io.tidewater.core.Deadline.nowMillis;
+
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
@@ -354,9 +356,5 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS));
         }
         return true;
-    }
-
-    private static long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

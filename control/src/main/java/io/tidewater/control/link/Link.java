@@ -2,7 +2,6 @@ package io.tidewater.control.link;
 
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.Report;
-import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
@@ -38,15 +37,6 @@ public final class Link {
     public Link(String nodeId, long runId) {
         this.nodeId = nodeId;
         this.runId = runId;
-    }
-
-    /** The state after these changes. Those that do not fit are skipped, and the next report makes the leader try again. */
-    public static ControlState advance(ControlState from, List<Change> changes) {
-        ControlState result = from;
-        for (Change change : changes) {
-            result = change.advance(result);
-        }
-        return result;
     }
 
     public ControlState state() {

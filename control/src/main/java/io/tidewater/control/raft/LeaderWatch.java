@@ -1,10 +1,11 @@
 package io.tidewater.control.raft;
 
+import static io.tidewater.core.Deadline.nowMillis;
+
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Patience;
 import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.Peers;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +112,5 @@ public final class LeaderWatch {
         silentSinceMillis = NEVER;
         firstRefusedAtMillis = NEVER;
         refused = false;
-    }
-
-    private static long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

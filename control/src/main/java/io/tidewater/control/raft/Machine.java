@@ -2,6 +2,7 @@ package io.tidewater.control.raft;
 
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.core.Checksums;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -181,7 +181,7 @@ final class Machine extends BaseStateMachine {
 
     private static void writeChecked(Path file, byte[] content) throws IOException {
         try (DataOutputStream out = new DataOutputStream(new AtomicFileOutputStream(file.toFile()))) {
-            out.writeInt(checksum(content));
+            out.writeInt(Checksums.crc32c(content));
             out.write(content);
         }
     }
@@ -190,16 +190,10 @@ final class Machine extends BaseStateMachine {
         try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
             int expected = in.readInt();
             byte[] content = in.readAllBytes();
-            if (checksum(content) != expected) {
+            if (Checksums.crc32c(content) != expected) {
                 throw new ChecksumException("The checksum of %s does not match".formatted(file), 0);
             }
             return content;
         }
-    }
-
-    private static int checksum(byte[] content) {
-        CRC32C crc = new CRC32C();
-        crc.update(content);
-        return (int) crc.getValue();
     }
 }

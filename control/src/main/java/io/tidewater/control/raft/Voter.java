@@ -371,15 +371,13 @@ public final class Voter implements AutoCloseable {
         LOG.warn("The controller's log was moved to {}, since {}", aside, reason);
     }
 
-    private boolean awaitAlarm(long millis) {
+    private void awaitAlarm(long millis) {
         try {
-            boolean rang = alarm.tryAcquire(millis, TimeUnit.MILLISECONDS);
+            alarm.tryAcquire(millis, TimeUnit.MILLISECONDS);
             alarm.drainPermits();
-            return rang;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             closed = true;
-            return false;
         }
     }
 }

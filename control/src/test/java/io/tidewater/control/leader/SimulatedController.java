@@ -105,8 +105,11 @@ public final class SimulatedController {
     /** Gives a node's link the news in a sync. */
     public void apply(ControlProtocol.Sync sync, Link link) {
         link.noteAddressee(sync.runId());
-        link.setState(Link.advance(
-                link.state(), sync.changes().stream().map(this::decode).toList()));
+        ControlState state = link.state();
+        for (byte[] change : sync.changes()) {
+            state = decode(change).advance(state);
+        }
+        link.setState(state);
     }
 
     private void handle(Controller target, Consumer<Controller> event) {

@@ -1,11 +1,11 @@
 package io.tidewater.core.batch;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.schema.ColumnType;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * A read-only view of rows in columns. Numbers are little-endian.
@@ -91,9 +91,7 @@ public final class ColumnBatch {
 
     /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */
     public int checksum() {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes.asByteBuffer());
-        return (int) crc.getValue();
+        return Checksums.crc32c(bytes.asByteBuffer());
     }
 
     static long entry(int index) {

@@ -2,10 +2,10 @@ package io.tidewater.core.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
-import java.util.zip.CRC32C;
 
 /**
  * The frame, in big-endian order.
@@ -50,8 +50,6 @@ final class Frames {
     }
 
     static int checksum(ByteBuf bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes.internalNioBuffer(offset, length));
-        return (int) crc.getValue();
+        return Checksums.crc32c(bytes.internalNioBuffer(offset, length));
     }
 }

@@ -1,9 +1,9 @@
 package io.tidewater.log.wal;
 
+import io.tidewater.core.Checksums;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +53,6 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
     }
 
     private static int checksum(ByteBuffer header) {
-        CRC32C crc = new CRC32C();
-        crc.update(header.slice(0, BYTES - 4));
-        return (int) crc.getValue();
+        return Checksums.crc32c(header.slice(0, BYTES - 4));
     }
 }

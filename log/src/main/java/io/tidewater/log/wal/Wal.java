@@ -287,9 +287,8 @@ public final class Wal {
         try {
             files.forEach(unsynced -> unsynced.file().force());
         } catch (RuntimeException failure) {
-            // The kernel may now hold these pages as clean although the disk lacks them. The next run must not read
-            // them
-            // back and vouch for them, so the log is made to end before them.
+            // The kernel may now hold these pages as clean although the disk lacks them. The next run must not
+            // read them back and vouch for them, so the log is made to end before them.
             try {
                 files.getFirst()
                         .file()

@@ -1,7 +1,6 @@
 package io.tidewater.spi.fanout;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.fanout.FanoutProtocol.Answer;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -92,13 +90,7 @@ public final class Fanout {
             }
         }
         if (own != null) {
-            answers.put(
-                    self,
-                    answerer.callLocally(method, common, own)
-                            .copy()
-                            .orTimeout(deadline.remainingMillis(), TimeUnit.MILLISECONDS)
-                            .exceptionallyCompose(
-                                    failure -> CompletableFuture.failedFuture(TidewaterException.from(failure))));
+            answers.put(self, deadline.bound(answerer.callLocally(method, common, own)));
         }
         return answers;
     }

@@ -117,8 +117,7 @@ final class Link {
             long unansweredMillis = Math.min(quietMillis, TimeUnit.NANOSECONDS.toMillis(now - last.sentNanos()));
             open.forEach(bundle -> bundle.giveUp(2 * unansweredMillis));
         } else if (open.stream().anyMatch(bundle -> 2 * quietMillis >= bundle.leastSilenceMillis)) {
-            // The first half of a call's patience passes without a probe, so that a slow cluster is not flooded with
-            // them.
+            // Probing only after half of a call's patience keeps a slow cluster from being flooded.
             CompletableFuture<Reply> reply = peers.call(neighbour, bundleMethod, List.of(), PROBE_MILLIS);
             probe = new Probe(reply, now);
             reply.thenRun(() -> quietSinceNanos = System.nanoTime());

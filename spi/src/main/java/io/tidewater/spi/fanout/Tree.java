@@ -1,12 +1,12 @@
 package io.tidewater.spi.fanout;
 
+import io.tidewater.core.Rendezvous;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -73,8 +73,6 @@ final class Tree {
     }
 
     private static Comparator<String> byWeightFor(String target) {
-        return Comparator.comparingLong((String relay) ->
-                        new SplittableRandom((long) relay.hashCode() << 32 ^ target.hashCode()).nextLong())
-                .thenComparing(Comparator.naturalOrder());
+        return Rendezvous.orderFor(target).reversed().thenComparing(Comparator.naturalOrder());
     }
 }

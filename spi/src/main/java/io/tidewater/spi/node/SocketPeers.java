@@ -1,10 +1,10 @@
 package io.tidewater.spi.node;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Connection;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Empty;
@@ -69,11 +69,7 @@ public final class SocketPeers implements Peers, AutoCloseable {
     @Override
     public <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
         if (nodeId.equals(self.nodeId())) {
-            return dispatcher
-                    .callLocally(method, request, self)
-                    .copy()
-                    .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(TidewaterException.from(failure)));
+            return Deadline.afterMillis(timeoutMillis).bound(dispatcher.callLocally(method, request, self));
         }
         Connection connection = connection(nodeId, method.lane());
         if (connection == null) {
