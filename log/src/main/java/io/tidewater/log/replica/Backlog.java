@@ -3,21 +3,21 @@ package io.tidewater.log.replica;
 /** Totals over all of a node's replicas, as leader or follower. Owned by the log's thread. */
 public final class Backlog {
     /** In a backlog of more records than this, indexes keep their new pages in the shared log. */
-    final long heapRecords;
+    private final long heapRecords;
 
     /** Of records that are not durable yet. */
-    long bytes;
+    private long bytes;
 
     /** Of the snapshots that the log must keep. */
-    long snapshotBytes;
+    private long snapshotBytes;
 
     /** No record in the backlog is larger. */
-    long largestRecordBytes;
+    private long largestRecordBytes;
 
-    long records;
-    long producers;
-    long addedBytes;
-    long drainedBytes;
+    private long records;
+    private long producers;
+    private long addedBytes;
+    private long drainedBytes;
 
     public Backlog(long heapRecords) {
         this.heapRecords = heapRecords;
@@ -48,5 +48,66 @@ public final class Backlog {
     /** All that has become durable in this run. */
     public long drainedBytes() {
         return drainedBytes;
+    }
+
+    long snapshotBytes() {
+        return snapshotBytes;
+    }
+
+    Share newShare() {
+        return new Share();
+    }
+
+    /** One replica's part of the totals, through which alone they change. */
+    final class Share {
+        private long ownBytes;
+        private long ownRecords;
+        private long ownSnapshotBytes;
+        private int ownProducers;
+
+        private Share() {}
+
+        long bytes() {
+            return ownBytes;
+        }
+
+        /** Whether the whole backlog has more records than are indexed on the heap. */
+        boolean isHeapFull() {
+            return records > heapRecords;
+        }
+
+        void add(int recordBytes) {
+            addedBytes += recordBytes;
+            largestRecordBytes = Math.max(largestRecordBytes, recordBytes);
+            set(ownBytes + recordBytes, ownRecords + 1);
+        }
+
+        /** These have become durable. */
+        void drain(long sizeBytes, long recordCount) {
+            drainedBytes += sizeBytes;
+            remove(sizeBytes, recordCount);
+        }
+
+        void remove(long sizeBytes, long recordCount) {
+            set(ownBytes - sizeBytes, ownRecords - recordCount);
+        }
+
+        void set(long sizeBytes, long recordCount) {
+            bytes += sizeBytes - ownBytes;
+            records += recordCount - ownRecords;
+            ownBytes = sizeBytes;
+            ownRecords = recordCount;
+            largestRecordBytes = Math.min(largestRecordBytes, bytes);
+        }
+
+        void setSnapshotBytes(long sizeBytes) {
+            snapshotBytes += sizeBytes - ownSnapshotBytes;
+            ownSnapshotBytes = sizeBytes;
+        }
+
+        void setProducers(int count) {
+            producers += count - ownProducers;
+            ownProducers = count;
+        }
     }
 }

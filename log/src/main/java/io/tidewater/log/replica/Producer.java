@@ -67,6 +67,23 @@ public final class Producer {
         nextSequence = origin.sequence();
     }
 
+    /** An estimate of the bytes that it wrote in the records after this one. */
+    double bytesAfter(long after, RecordIndex index) {
+        long last = index.lastNumber();
+        long bytes = 0;
+        long oldest = last;
+        long sequence = nextSequence - 1;
+        for (; remembers(sequence); sequence--) {
+            oldest = index.numberHolding(positionCovering(sequence));
+            if (oldest <= after || oldest > last) {
+                return bytes;
+            }
+            bytes += index.sizeBytes(oldest - 1, oldest);
+        }
+        // Its earlier batches are taken to have had the same share of the records.
+        return sequence < 0 ? bytes : (double) bytes * (last - after) / (last - oldest + 1);
+    }
+
     ProducerState toState(String name) {
         long[] ordered = new long[3 * count];
         System.arraycopy(batches, 3 * oldest, ordered, 0, 3 * (count - oldest));

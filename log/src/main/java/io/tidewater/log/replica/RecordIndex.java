@@ -95,6 +95,11 @@ final class RecordIndex {
         return lastAtMost(true, position);
     }
 
+    /** See {@link Replica#numberHolding}. */
+    long numberHolding(long position) {
+        return position <= base.position() ? base.recordNumber() : lastThroughPosition(position - 1) + 1;
+    }
+
     /** The last record that lies before the location, or the base if there is none. */
     long lastBeforeLocation(long location) {
         return lastAtMost(false, location - 1);

@@ -7,8 +7,6 @@ import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * One partition's log on this node. In record numbers:
@@ -30,7 +28,7 @@ public final class Replica {
 
     private final PartitionId id;
     private final Wal wal;
-    private final Backlog backlog;
+    private final Backlog.Share share;
 
     RecordIndex index;
     long durable;
@@ -39,16 +37,12 @@ public final class Replica {
     private Ledger ledger;
     private boolean hasLog;
     private long heardCommitted;
-    private long backlogBytes;
-    private long backlogRecords;
-    private int countedProducers;
     private long uncommittedBytes;
 
     /** A restart starts from the snapshot in this segment, and needs the records after {@link #snapshotDurable}. */
     private int snapshotSegment;
 
     private long snapshotDurable;
-    private long snapshotBytes;
 
     private volatile boolean led;
     private volatile long committedPosition;
@@ -57,7 +51,7 @@ public final class Replica {
     public Replica(PartitionId id, Wal wal, Backlog backlog) {
         this.id = id;
         this.wal = wal;
-        this.backlog = backlog;
+        this.share = backlog.newShare();
         this.index = new RecordIndex(wal, LogMark.START);
         this.ledger = new Ledger(PartitionState.empty(id.partition()));
     }
@@ -100,7 +94,7 @@ public final class Replica {
 
     /** The record that holds a position which lies in this log, or the base if that record has been trimmed. */
     public long numberHolding(long position) {
-        return position <= index.base().position() ? baseNumber() : index.lastThroughPosition(position - 1) + 1;
+        return index.numberHolding(position);
     }
 
     /** The last record that is fsynced here. */
@@ -137,31 +131,12 @@ public final class Replica {
     }
 
     public LogSummary summary() {
-        if (!hasLog) {
-            return LogSummary.NO_LOG;
-        }
-        List<LogMark> ends = new ArrayList<>(2);
-        for (long number = lastNumber(); number >= committed; ) {
-            LogMark end = index.mark(number);
-            ends.add(end);
-            long epochStart = Position.of(Position.epoch(end.position()), 0);
-            number = epochStart <= index.base().position() ? -1 : index.lastThroughPosition(epochStart - 1);
-        }
-        return new LogSummary(committed, ends);
+        return hasLog ? LogSummary.of(index, committed) : LogSummary.NO_LOG;
     }
 
     /** The last record that the other log shares with this one, or -1 if it has to start again from a snapshot. */
     public long sharedWith(LogSummary other) {
-        for (LogMark end : other.epochEnds()) {
-            int epoch = Position.epoch(end.position());
-            long ownEnd = index.lastThroughPosition(Position.of(epoch, 0xFFFF_FFFFL));
-            if (Position.epoch(index.position(ownEnd)) == epoch) {
-                long shared = Math.min(ownEnd, end.recordNumber());
-                // Logs part below a commit only after more disks were lost than a quorum can bear.
-                return shared < baseNumber() || shared < other.committed() ? -1 : shared;
-            }
-        }
-        return -1;
+        return other.lastSharedWith(index);
     }
 
     /** A record's bytes, to send to another node before the log's thread does anything else. */
@@ -265,9 +240,7 @@ public final class Replica {
             return false;
         }
         commit(through);
-        long bytes = index.sizeBytes(durable, through);
-        count(-bytes, durable - through);
-        backlog.drainedBytes += bytes;
+        share.drain(index.sizeBytes(durable, through), through - durable);
         synchronized (this) {
             durable = through;
         }
@@ -284,23 +257,12 @@ public final class Replica {
     }
 
     public long backlogBytes() {
-        return backlogBytes;
+        return share.bytes();
     }
 
     /** About how much of the backlog a producer wrote, judging by the batches that it is remembered for. */
     public double backlogBytesOf(Producer producer) {
-        long bytes = 0;
-        long oldest = lastNumber();
-        long sequence = producer.nextSequence() - 1;
-        for (; producer.remembers(sequence); sequence--) {
-            oldest = numberHolding(producer.positionCovering(sequence));
-            if (oldest <= durable || oldest > lastNumber()) {
-                return bytes;
-            }
-            bytes += index.sizeBytes(oldest - 1, oldest);
-        }
-        // Its earlier batches are taken to have had the same share of the records.
-        return sequence < 0 ? bytes : (double) bytes * (lastNumber() - durable) / (lastNumber() - oldest + 1);
+        return producer.bytesAfter(durable, index);
     }
 
     /** Whether a record that is not durable lies in or before the segment. */
@@ -355,15 +317,14 @@ public final class Replica {
         hasLog = true;
         heardCommitted = 0;
         uncommittedBytes = records.sizeBytes(committed, lastNumber());
-        count(records.sizeBytes(durable, lastNumber()) - backlogBytes, lastNumber() - durable - backlogRecords);
+        share.set(records.sizeBytes(durable, lastNumber()), lastNumber() - durable);
         publish();
     }
 
     void noteSnapshot(long location, long durableNumber, long sizeBytes) {
         snapshotSegment = Wal.segmentOf(location);
         snapshotDurable = durableNumber;
-        backlog.snapshotBytes += sizeBytes - snapshotBytes;
-        snapshotBytes = sizeBytes;
+        share.setSnapshotBytes(sizeBytes);
     }
 
     private boolean holds(LogRecord record) {
@@ -393,10 +354,8 @@ public final class Replica {
             index.add(position, location, sizeBytes);
         }
         uncommittedBytes += sizeBytes;
-        backlog.addedBytes += sizeBytes;
-        backlog.largestRecordBytes = Math.max(backlog.largestRecordBytes, sizeBytes);
-        count(sizeBytes, 1);
-        if (backlog.records > backlog.heapRecords) {
+        share.add(sizeBytes);
+        if (share.isHeapFull()) {
             storeIndexPage();
         }
     }
@@ -417,25 +376,16 @@ public final class Replica {
     private void truncateAfter(long number) {
         long bytes = index.sizeBytes(number, lastNumber());
         uncommittedBytes -= bytes;
-        count(-bytes, number - lastNumber());
+        share.remove(bytes, lastNumber() - number);
         heardCommitted = Math.min(heardCommitted, number);
         synchronized (this) {
             index.truncateAfter(number);
         }
     }
 
-    private void count(long bytes, long records) {
-        backlogBytes += bytes;
-        backlogRecords += records;
-        backlog.bytes += bytes;
-        backlog.records += records;
-        backlog.largestRecordBytes = Math.min(backlog.largestRecordBytes, backlog.bytes);
-    }
-
     private void publish() {
-        backlog.producers += producerCount() - countedProducers;
-        countedProducers = producerCount();
+        share.setProducers(producerCount());
         committedPosition = index.position(committed);
-        sealableBytes = backlogBytes - uncommittedBytes;
+        sealableBytes = share.bytes() - uncommittedBytes;
     }
 }

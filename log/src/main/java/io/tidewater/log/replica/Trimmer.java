@@ -35,7 +35,7 @@ public final class Trimmer {
 
     /** How much of the log may be neither backlog nor snapshot. It grows with the snapshots, so they stay a small cost. */
     public long allowanceBytes() {
-        return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes;
+        return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
     }
 
     public void step(Collection<Replica> replicas) {
@@ -57,7 +57,7 @@ public final class Trimmer {
     }
 
     private long unneededBytes() {
-        return wal.sizeBytes() - backlog.bytes - backlog.snapshotBytes;
+        return wal.sizeBytes() - backlog.bytes() - backlog.snapshotBytes();
     }
 
     private boolean release(int segment, Collection<Replica> replicas) {
