@@ -1,11 +1,12 @@
 package io.tidewater.control.leader;
 
+import static io.tidewater.control.leader.Placements.PARTITIONS;
+import static io.tidewater.control.leader.Placements.assertEven;
+import static io.tidewater.control.leader.Placements.createTables;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.control.Tables;
 import io.tidewater.control.plan.Load;
-import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.ClusterRecord;
@@ -13,15 +14,10 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +25,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
-    private static final int[] PARTITIONS = {2_000, 256, 16};
-
     /** Run more with {@code -Dseeds=1000}. */
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 12));
@@ -103,46 +97,6 @@ class SimulationTest {
         assertThat(second.messages).isEqualTo(first.messages);
     }
 
-    @ParameterizedTest(name = "{0} nodes")
-    @ValueSource(ints = {10, 100, 1_000})
-    void theWorkForEachNodeDoesNotGrowWithTheCluster(int size) {
-        Simulation cluster = new Simulation(size, size, 3);
-        Meter meter = new Meter(cluster, size);
-        meter.print("form");
-        createTables(cluster, PARTITIONS);
-        cluster.settle();
-        meter.print("create");
-        assertEven(cluster, size);
-        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
-        assertThat(replicaPeers(cluster).getAverage()).isLessThan(6);
-
-        cluster.run(10_000);
-        assertThat(meter.changes()).isZero();
-        assertThat(meter.messages()).isLessThanOrEqualTo(10 * 2_100);
-        meter.print("idle 10 s");
-
-        cluster.kill("n5");
-        assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
-        meter.print("kill");
-        cluster.run(1_000);
-
-        cluster.nodes.get("n7").condition = Simulation.Condition.PAUSED;
-        cluster.runUntil(
-                "it is found down",
-                2_300,
-                () -> cluster.state().members().get("n7").state() == Member.State.DOWN);
-        meter.print("pause");
-        cluster.nodes.get("n7").condition = Simulation.Condition.RUNNING;
-
-        cluster.run(Simulation.TIMING.replaceAfterMillis());
-        cluster.settle();
-        assertThat(cluster.assignments())
-                .noneMatch(assignment -> assignment.replicas().contains("n5"));
-        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
-        assertThat(meter.newsBytes() / size).as("bytes of news for each node").isLessThan(40_000);
-        meter.print("replace");
-    }
-
     @Test
     void losingAZoneLeavesEveryPartitionServing() {
         Simulation cluster = new Simulation(1, 30, 3);
@@ -154,21 +108,6 @@ class SimulationTest {
                 .forEach(node -> cluster.kill(node.member.id()));
 
         assertThat(cluster.runUntil("it serves", 1_000, cluster::isServing)).isLessThan(400);
-    }
-
-    @Test
-    void growingFromTwelveToTwentyFourNodesEvensOutWithinTwoMinutes() {
-        Simulation cluster = new Simulation(1, 12, 3);
-        createTables(cluster, PARTITIONS);
-        cluster.settle();
-        Meter meter = new Meter(cluster, 24);
-
-        IntStream.range(12, 24).forEach(i -> cluster.start("n" + i, "z" + i % 3));
-
-        assertThat(cluster.settle()).isLessThan(120_000);
-        meter.print("grow");
-        assertEven(cluster, 24);
-        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment) == 3);
     }
 
     @Test
@@ -217,22 +156,6 @@ class SimulationTest {
 
         assertThat(cluster.state().members().get("n1").state()).isEqualTo(Member.State.UP);
         assertThat(cluster.isServing()).isTrue();
-    }
-
-    @Test
-    void idlePartitionsCostNoMessageAndNoChange() {
-        assertThat(idleBytes(20_000)).isCloseTo(idleBytes(2_000), withinPercentage(5));
-    }
-
-    private static long idleBytes(int partitions) {
-        Simulation cluster = new Simulation(1, 3, 0);
-        createTables(cluster, partitions);
-        cluster.settle();
-        long changes = cluster.changes();
-        long bytes = cluster.bytes;
-        cluster.run(10_000);
-        assertThat(cluster.changes()).isEqualTo(changes);
-        return cluster.bytes - bytes;
     }
 
     @Test
@@ -351,95 +274,6 @@ class SimulationTest {
             cluster.start(node.member.id(), node.member.zone());
         } else {
             node.condition = Simulation.Condition.RUNNING;
-        }
-    }
-
-    private static void createTables(Simulation cluster, int... partitionCounts) {
-        for (int i = 0; i < partitionCounts.length; i++) {
-            Answer answer = cluster.request(new Command.CreateTable(Tables.table(i + 1, "t" + i, partitionCounts[i])));
-            assertThat(answer.refusal()).isNull();
-        }
-    }
-
-    private static void assertEven(Simulation cluster, int size) {
-        cluster.state().tables().values().forEach(table -> {
-            Map<String, Long> led = table.assignments().stream()
-                    .collect(Collectors.groupingBy(Assignment::leader, Collectors.counting()));
-            int partitions = table.assignments().size();
-            assertThat(led).hasSize(Math.min(size, partitions));
-            assertThat(led.values()).allMatch(count -> count == partitions / size || count == partitions / size + 1);
-        });
-    }
-
-    private static long zonesOf(Simulation cluster, Assignment assignment) {
-        return assignment.replicas().stream()
-                .map(id -> cluster.nodes.get(id).member.zone())
-                .distinct()
-                .count();
-    }
-
-    private static IntSummaryStatistics replicaPeers(Simulation cluster) {
-        Map<String, Set<String>> peers = new HashMap<>();
-        cluster.assignments()
-                .forEach(assignment -> assignment
-                        .replicas()
-                        .forEach(id ->
-                                peers.computeIfAbsent(id, _ -> new HashSet<>()).addAll(assignment.replicas())));
-        return peers.values().stream().mapToInt(set -> set.size() - 1).summaryStatistics();
-    }
-
-    /** Counts the leader's traffic since the last line that it printed. */
-    private static final class Meter {
-        private final Simulation cluster;
-        private final int size;
-        private long[] last = new long[6];
-
-        Meter(Simulation cluster, int size) {
-            this.cluster = cluster;
-            this.size = size;
-            if (!cluster.state().tables().isEmpty()) {
-                last = totals();
-            }
-        }
-
-        long changes() {
-            return cluster.changes() - last[1];
-        }
-
-        long messages() {
-            return cluster.messages - last[2];
-        }
-
-        long newsBytes() {
-            return totals()[4] - last[4];
-        }
-
-        void print(String phase) {
-            System.out.printf(
-                    "%,5d nodes %-10s %,7d ms %,4d changes %,8d messages %,12d bytes %,5d ms of CPU; news for each node %,7d bytes; at most %d peers and %,d bytes served so far%n",
-                    size,
-                    phase,
-                    cluster.nowMillis - last[0],
-                    changes(),
-                    messages(),
-                    cluster.bytes - last[3],
-                    cluster.busyMillis() - last[5],
-                    newsBytes() / size,
-                    Math.max(0, replicaPeers(cluster).getMax()),
-                    cluster.nodes.values().stream()
-                            .mapToLong(node -> node.servedBytes)
-                            .max()
-                            .orElse(0));
-            last = totals();
-        }
-
-        private long[] totals() {
-            long news = cluster.nodes.values().stream()
-                    .mapToLong(node -> node.receivedBytes)
-                    .sum();
-            return new long[] {
-                cluster.nowMillis, cluster.changes(), cluster.messages, cluster.bytes, news, cluster.busyMillis()
-            };
         }
     }
 }
