@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.tidewater.server.ThreadStanding.Sample;
 import io.tidewater.spi.node.Settings;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -13,11 +14,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
@@ -38,11 +35,6 @@ public final class PromptThreads {
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
-    // Shares of the time spent running or waiting to run. With the waiting, threads that crowd each other count as
-    // busy.
-    private static final double PROMOTE_BELOW = 0.5;
-    private static final double DEMOTE_ABOVE = 0.6;
-
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
     private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
@@ -50,14 +42,7 @@ public final class PromptThreads {
     private static final int WRITE_PRIORITY = 1;
     private static final int REVIEWER_PRIORITY = 2;
 
-    private record Sample(long busyNanos, long atNanos) {
-        double busyShareSince(Sample earlier) {
-            return (double) (busyNanos - earlier.busyNanos) / (atNanos - earlier.atNanos);
-        }
-    }
-
-    private final Map<Path, Sample> watched = new HashMap<>();
-    private final Set<Path> promoted = new HashSet<>();
+    private final Map<Path, ThreadStanding> watched = new HashMap<>();
     private final MethodHandle setScheduler = Linker.nativeLinker()
             .downcallHandle(
                     Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
@@ -86,7 +71,7 @@ public final class PromptThreads {
                 search();
             }
             LockSupport.parkNanos(REVIEW_NANOS);
-            List.copyOf(watched.keySet()).forEach(this::review);
+            Map.copyOf(watched).forEach(this::review);
         }
     }
 
@@ -104,26 +89,23 @@ public final class PromptThreads {
                     && ON_WRITE_PATH
                             .matcher(Files.readString(thread.resolve("comm")))
                             .matches()) {
-                watched.put(thread, sample(thread));
+                watched.put(thread, new ThreadStanding(sample(thread)));
             }
         } catch (IOException _) {
             // The thread has ended since it was listed.
         }
     }
 
-    private void review(Path thread) {
+    private void review(Path thread, ThreadStanding standing) {
         try {
-            Sample now = sample(thread);
-            double busyShare = now.busyShareSince(Objects.requireNonNull(watched.put(thread, now)));
             int threadId = Integer.parseInt(thread.getFileName().toString());
-            if (busyShare < PROMOTE_BELOW && promoted.add(thread)) {
-                setPriority(threadId, WRITE_PRIORITY);
-            } else if (busyShare > DEMOTE_ABOVE && promoted.remove(thread)) {
-                setPriority(threadId, 0);
+            switch (standing.review(sample(thread))) {
+                case PROMOTE -> setPriority(threadId, WRITE_PRIORITY);
+                case DEMOTE -> setPriority(threadId, 0);
+                case KEEP -> {}
             }
         } catch (IOException ended) {
             watched.remove(thread);
-            promoted.remove(thread);
         }
     }
 
