@@ -30,8 +30,11 @@ class FrameReaderTest {
                 .map("x"::repeat)
                 .toList();
         ByteBuf stream = Unpooled.buffer();
-        sent.forEach(text ->
-                stream.writeBytes(Frames.encode(UnpooledByteBufAllocator.DEFAULT, Frames.ONE_WAY, 1, 0, TEXT, text)));
+        for (String text : sent) {
+            ByteBuf frame = Frames.encode(memory, Frames.ONE_WAY, 1, 0, TEXT, text);
+            stream.writeBytes(frame);
+            frame.release();
+        }
 
         for (Random random = new Random(maxReadBytes); stream.isReadable(); ) {
             int count = Math.min(stream.readableBytes(), 1 + random.nextInt(maxReadBytes));
@@ -41,6 +44,9 @@ class FrameReaderTest {
         assertThat(channel.inboundMessages())
                 .map(frame -> TEXT.decode(((ByteBuf) frame).skipBytes(7)))
                 .isEqualTo(sent);
+        channel.releaseInbound();
+        assertThat(usedBytes()).isZero();
+        assertThat(stream.refCnt()).isOne();
     }
 
     @Test
