@@ -1,9 +1,9 @@
 package io.tidewater.control;
 
 import static io.tidewater.control.TestCluster.VOTERS;
-import static io.tidewater.control.TestCluster.await;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;

@@ -1,6 +1,6 @@
 package io.tidewater.control;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.tidewater.spi.testing.Waiting.await;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.cluster.Cluster;
@@ -30,8 +30,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,14 +68,6 @@ final class TestCluster implements AutoCloseable {
 
     static <T> T get(CompletableFuture<T> future) {
         return Deadline.afterMillis(60_000).await(future);
-    }
-
-    static void await(String what, BooleanSupplier condition) {
-        Deadline deadline = soon();
-        while (!condition.getAsBoolean()) {
-            assertThat(deadline.hasPassed()).as("gave up waiting until " + what).isFalse();
-            LockSupport.parkNanos(5_000_000);
-        }
     }
 
     void set(String key, String value) {

@@ -2,7 +2,6 @@ package io.tidewater.log;
 
 import static io.tidewater.log.LoopbackCluster.NODES;
 import static io.tidewater.log.LoopbackCluster.TABLE;
-import static io.tidewater.log.LoopbackCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -21,6 +20,7 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -188,7 +188,7 @@ class LogPartTest {
                     .isEqualTo(LongStream.range(0, ROWS).boxed().toList());
         }
         for (String node : NODES) {
-            eventually("the log is trimmed", () -> cluster.metric(node, "log_disk_bytes") < 8 << 20);
+            Waiting.await("the log is trimmed", () -> cluster.metric(node, "log_disk_bytes") < 8 << 20);
         }
         try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, Long.MAX_VALUE))) {
             assertThat(rows.covered().after(0)).isBetween(at(ROWS), at(7_900L * ROWS));
@@ -266,7 +266,7 @@ class LogPartTest {
                 .append(new WriteRequest(TABLE, 0, "p" + producer, 0, 0, Level.REPLICATED, 30_000, row));
         for (int from = 0; from < 80_000; from += 5_000) {
             int first = from;
-            eventually(
+            Waiting.await(
                     "the producers have written",
                     () -> IntStream.range(first, first + 5_000)
                             .mapToObj(producer -> firstWrite.apply(producer).handle((ack, _) -> ack != null))
@@ -307,7 +307,7 @@ class LogPartTest {
 
     /** Pipelines the batches, and sends them again after a refusal. */
     private void writeAll(String node, int from, int to) {
-        eventually("the batches are written", () -> {
+        Waiting.await("the batches are written", () -> {
             List<CompletableFuture<Boolean>> acks = LongStream.range(from, to)
                     .mapToObj(sequence -> write(node, sequence)
                             .handle((ack, failure) -> ack != null

@@ -1,5 +1,7 @@
 package io.tidewater.log;
 
+import static io.tidewater.spi.testing.Waiting.await;
+
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PartitionId;
@@ -23,8 +25,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -57,16 +57,6 @@ final class LoopbackCluster implements AutoCloseable {
             publish();
         }
         awaitSettled();
-    }
-
-    static void eventually(String what, BooleanSupplier condition) {
-        Deadline deadline = Deadline.afterMillis(30_000);
-        while (!condition.getAsBoolean()) {
-            if (deadline.hasPassed()) {
-                throw new AssertionError("Still waiting until " + what);
-            }
-            LockSupport.parkNanos(2_000_000);
-        }
     }
 
     LogPart log(String nodeId) {
@@ -117,7 +107,7 @@ final class LoopbackCluster implements AutoCloseable {
     }
 
     void awaitServing() {
-        eventually("every partition is served in its newest epoch", () -> {
+        await("every partition is served in its newest epoch", () -> {
             List<Assignment> wanted = state.table(TABLE).assignments();
             long served = nodes.values().stream()
                     .flatMap(node -> node.part.logs().prove(TABLE).join().stream())
@@ -129,7 +119,7 @@ final class LoopbackCluster implements AutoCloseable {
 
     void awaitSettled() {
         awaitServing();
-        eventually("all have caught up", () -> nodes.values().stream().allMatch(node -> node.caughtUp));
+        await("all have caught up", () -> nodes.values().stream().allMatch(node -> node.caughtUp));
     }
 
     /** Commits all that a node has to seal, and returns the number of rows. */

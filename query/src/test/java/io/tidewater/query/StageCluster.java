@@ -1,7 +1,5 @@
 package io.tidewater.query;
 
-import static org.assertj.core.api.Assertions.fail;
-
 import io.tidewater.core.Deadline;
 import io.tidewater.query.engine.DuckEngine;
 import io.tidewater.query.sql.plan.ViewCompiler;
@@ -12,12 +10,12 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.LoopbackNode;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Views and indexes on several nodes with real sockets and DuckDB, over one table whose log and lake are a model. */
@@ -111,13 +109,7 @@ final class StageCluster implements AutoCloseable {
     }
 
     static void await(String what, BooleanSupplier condition) {
-        Deadline deadline = Deadline.afterMillis(60_000);
-        while (!condition.getAsBoolean()) {
-            if (deadline.hasPassed()) {
-                fail("Timed out waiting until " + what);
-            }
-            LockSupport.parkNanos(2_000_000);
-        }
+        Waiting.await(what, Deadline.afterMillis(60_000), condition);
     }
 
     @Override

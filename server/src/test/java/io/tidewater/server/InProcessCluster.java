@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.server.http.Json;
+import io.tidewater.spi.testing.Waiting;
 import io.tidewater.store.Faults;
 import io.tidewater.store.StoreServer;
 import java.io.IOException;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -161,11 +161,7 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     static void eventually(BooleanSupplier condition) {
-        Deadline deadline = Deadline.afterMillis(120_000);
-        while (!condition.getAsBoolean()) {
-            assertThat(deadline.hasPassed()).as("gave up waiting").isFalse();
-            LockSupport.parkNanos(20_000_000);
-        }
+        Waiting.await("the condition holds", Deadline.afterMillis(120_000), condition);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.LoopbackNode;
+import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -76,11 +77,7 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     public static void await(String what, BooleanSupplier holds) {
-        Deadline deadline = deadline();
-        while (!holds.getAsBoolean()) {
-            assertThat(deadline.hasPassed()).as("gave up waiting until " + what).isFalse();
-            Tasks.backOff(4);
-        }
+        Waiting.await(what, deadline(), holds);
     }
 
     public Node node(int index) {
