@@ -9,8 +9,7 @@ import java.util.function.Predicate;
 /** What each node is fit for, by the draft and by its health. */
 record Nodes(Draft draft, Health health) {
     boolean isRunning(Member member) {
-        return (member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
-                && health.isAnswering(member.id());
+        return member.state().isRunning() && health.isAnswering(member.id());
     }
 
     /** Whether its log can take part in a recovery now. */
@@ -37,7 +36,7 @@ record Nodes(Draft draft, Health health) {
                 assignment.leader(),
                 member -> member.runId() == assignment.leaderRunId()
                         && member.roles().contains(Member.Role.INGEST)
-                        && (member.state() == Member.State.UP || member.state() == Member.State.LEAVING));
+                        && member.state().isRunning());
     }
 
     /** A node without a zone is a failure domain of its own. */

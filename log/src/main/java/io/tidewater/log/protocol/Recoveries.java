@@ -94,8 +94,7 @@ final class Recoveries {
     }
 
     boolean seemsAlive(String nodeId) {
-        Member.State state = stateOf(nodeId);
-        return (state == Member.State.UP || state == Member.State.LEAVING) && answersPings(nodeId);
+        return stateOf(nodeId).isRunning() && answersPings(nodeId);
     }
 
     private boolean finish(Recovery recovery, long now) {

@@ -84,7 +84,7 @@ public final class NodeReports {
 
     private CompletableFuture<Map<String, Report>> collect(List<String> names) {
         Map<String, Empty> running = cluster.state().members().values().stream()
-                .filter(member -> member.state() == Member.State.UP || member.state() == Member.State.LEAVING)
+                .filter(member -> member.state().isRunning())
                 .collect(Collectors.toMap(Member::id, _ -> Empty.VALUE));
         Map<String, Report> reports = new ConcurrentSkipListMap<>();
         CompletableFuture<?>[] calls =
