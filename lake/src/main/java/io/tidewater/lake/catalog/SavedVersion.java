@@ -27,6 +27,7 @@ final class SavedVersion {
 
     private final Path file;
     private long savedVersion;
+    private int unsavedManifests;
     private long dueMillis = Tasks.nowMillis();
     private boolean deleted;
 
@@ -34,11 +35,19 @@ final class SavedVersion {
         file = nodeDirectory.resolve("catalog").resolve(Long.toString(tableId));
     }
 
-    /** Saves the version if it is new, and unless {@code now}, only every few seconds. */
+    /**
+     * Saves a version that is new, or more of whose manifests have arrived: a node that has just started hears of a
+     * version before it has them. Unless {@code now}, it does so only every few seconds.
+     */
     synchronized void save(KnownVersion known, boolean now) {
-        if (deleted || known.version() == savedVersion || !(now || Tasks.nowMillis() >= dueMillis)) {
+        if (deleted || !(now || Tasks.nowMillis() >= dueMillis)) {
             return;
         }
+        int missing = known.missingResidents().size();
+        if (known.version() == savedVersion && missing >= unsavedManifests) {
+            return;
+        }
+        unsavedManifests = missing;
         dueMillis = Tasks.nowMillis() + INTERVAL_MILLIS;
         savedVersion = known.version();
         try {
@@ -51,7 +60,7 @@ final class SavedVersion {
         }
     }
 
-    /** Gives the catalog the saved version, if there is one that can be read. */
+    /** Gives the catalog the saved version, if there is one. A damaged one is discarded, and so reported once. */
     void loadInto(NodeCatalog catalog) {
         try {
             byte[] bytes = SideFile.VERSION.unwrap(file.toString(), Files.readAllBytes(file));
@@ -61,11 +70,16 @@ final class SavedVersion {
             // The node has never known a version.
         } catch (IOException | TidewaterException e) {
             Loop.report("Reading " + file, e);
+            discard();
         }
     }
 
     synchronized void delete() {
         deleted = true;
+        discard();
+    }
+
+    private void discard() {
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {
