@@ -25,7 +25,9 @@ import java.util.NavigableMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.apache.commons.codec.binary.Hex;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +126,7 @@ final class Bucket implements Closeable {
             content.transferTo(etag == null ? new DigestOutputStream(out, md5) : out);
             ObjectFile object = new ObjectFile(
                     key,
-                    etag == null ? '"' + Digests.hex(md5.digest()) + '"' : etag,
+                    etag == null ? '"' + Hex.encodeHexString(md5.digest()) + '"' : etag,
                     Instant.now().truncatedTo(ChronoUnit.MILLIS),
                     file.position());
             out.write(object.footer());
@@ -189,11 +191,7 @@ final class Bucket implements Closeable {
     }
 
     private void load() throws IOException {
-        try (DirectoryStream<Path> unfinished = Files.newDirectoryStream(incoming)) {
-            for (Path path : unfinished) {
-                Files.delete(path);
-            }
-        }
+        PathUtils.cleanDirectory(incoming);
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(objects)) {
             for (Path path : paths) {
                 try (FileChannel file = FileChannel.open(path)) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.zip.Checksum;
 import org.apache.commons.codec.digest.HmacAlgorithms;
 import org.apache.commons.codec.digest.HmacUtils;
@@ -12,10 +11,6 @@ import org.apache.commons.codec.digest.HmacUtils;
 /** The hashes that S3's protocol uses. */
 final class Digests {
     private Digests() {}
-
-    static String hex(byte[] bytes) {
-        return HexFormat.of().formatHex(bytes);
-    }
 
     static byte[] hmac(byte[] key, String text) {
         return new HmacUtils(HmacAlgorithms.HMAC_SHA_256, key).hmac(text);

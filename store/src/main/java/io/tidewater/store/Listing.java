@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.UnaryOperator;
+import org.apache.commons.codec.binary.Hex;
 
 /** One page of ListObjectsV2. */
 final class Listing {
@@ -57,7 +58,7 @@ final class Listing {
         }
         boolean truncated = count > 0 && next != null && next.getKey().startsWith(prefix);
         page.add("KeyCount", count).add("IsTruncated", truncated);
-        return truncated ? page.add("NextContinuationToken", Digests.hex(after.getBytes(UTF_8))) : page;
+        return truncated ? page.add("NextContinuationToken", Hex.encodeHexString(after.getBytes(UTF_8))) : page;
     }
 
     private static String startOf(Request request) {

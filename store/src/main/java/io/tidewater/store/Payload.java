@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
+import org.apache.commons.codec.binary.Hex;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** A request's body, plain or {@code aws-chunked}, checked against the signatures and checksums that came with it. */
@@ -80,7 +81,7 @@ final class Payload {
         if (in.read() >= 0) {
             throw tooLarge();
         }
-        if (signed && !Digests.hex(hash.digest()).equals(protection)) {
+        if (signed && !Hex.encodeHexString(hash.digest()).equals(protection)) {
             throw new S3Error(400, "XAmzContentSHA256Mismatch", "The body does not match x-amz-content-sha256");
         }
     }

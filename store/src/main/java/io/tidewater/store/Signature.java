@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.codec.binary.Hex;
 import org.apache.commons.codec.digest.DigestUtils;
 
 /** A request's verified AWS Signature Version 4, from which the signatures of its chunks follow one by one. */
@@ -55,7 +56,7 @@ final class Signature {
     }
 
     void verifyChunk(byte[] chunkHash, String claimed) {
-        require("-PAYLOAD", String.join("\n", previous, HASH_OF_NOTHING, Digests.hex(chunkHash)), claimed);
+        require("-PAYLOAD", String.join("\n", previous, HASH_OF_NOTHING, Hex.encodeHexString(chunkHash)), claimed);
     }
 
     void verifyTrailer(String trailerLines, String claimed) {
@@ -63,7 +64,8 @@ final class Signature {
     }
 
     private void require(String kind, String subject, String claimed) {
-        previous = Digests.hex(Digests.hmac(signingKey, String.join("\n", ALGORITHM + kind, timeAndScope, subject)));
+        previous = Hex.encodeHexString(
+                Digests.hmac(signingKey, String.join("\n", ALGORITHM + kind, timeAndScope, subject)));
         if (!Digests.sameSecret(previous, claimed)) {
             throw new S3Error(403, "SignatureDoesNotMatch", "The signature is wrong: check the secret key");
         }

@@ -6,8 +6,8 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 
 /**
- * Writes a file and syncs it in small steps. The store often shares its disk with the nodes' logs, whose syncs would otherwise
- * queue behind all of a large object.
+ * Writes a file and syncs it in small steps. The store often shares its disk with the nodes' logs, whose syncs would
+ * otherwise queue behind all of a large object.
  */
 final class SteadyOutput extends OutputStream {
     private static final int STEP_BYTES = 2 << 20;

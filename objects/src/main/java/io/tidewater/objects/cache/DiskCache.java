@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -24,7 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +35,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
     private static final Setting<Long> MIN_FREE_BYTES = Setting.bytes(
             "cache.min_free_bytes",
             "1GiB",
-            "The cache shrinks to leave this much of its disk free, but keeps a quarter as much for queries. Unless it is set, at most a fiftieth of the disk.");
+            "The cache shrinks to leave this much of its disk free, but keeps a quarter as much for queries."
+                    + " Unless it is set, at most a fiftieth of the disk.");
     private static final Setting<Long> VERIFY_INTERVAL = Setting.millis(
             "cache.verify_interval", "30m", "How long a cached block is used before its checksum is checked again.");
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
@@ -71,7 +71,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
         Path scratch = context.directory().resolve("cache/scratch");
         try {
             Path copies = Files.createDirectories(context.directory().resolve("cache/v1"));
-            empty(Files.createDirectories(scratch));
+            FileUtils.cleanDirectory(Files.createDirectories(scratch).toFile());
             long diskBytes = copies.toFile().getTotalSpace();
             long minFreeBytes = sized(context, MIN_FREE_BYTES, diskBytes / 50);
             CacheSpace space = new CacheSpace(
@@ -203,14 +203,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
     private static long sized(NodeContext context, Setting<Long> setting, long shareOfDisk) {
         long bytes = context.settings().get(setting);
         return context.settings().has(setting) ? bytes : Math.min(bytes, shareOfDisk);
-    }
-
-    private static void empty(Path directory) throws IOException {
-        try (Stream<Path> tree = Files.walk(directory)) {
-            for (Path path : tree.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(path);
-            }
-        }
     }
 
     private record SlotLease(CacheSpace space, Slot slot, long fetchedBytes, AtomicBoolean closed) implements Lease {
