@@ -10,18 +10,6 @@ import java.util.Optional;
 
 /** The other nodes that can read and prune manifests for a query. */
 public interface Planners {
-    Planners NONE = new Planners() {
-        @Override
-        public int count() {
-            return 0;
-        }
-
-        @Override
-        public Optional<List<DataFile>> ask(Question question, Deadline deadline) {
-            return Optional.empty();
-        }
-    };
-
     /** Asks for the files of one manifest that may have rows which pass the filters and are newer than a version. */
     record Question(TableDefinition table, ManifestRef manifest, List<ColumnFilter> filters, long afterVersion) {}
 

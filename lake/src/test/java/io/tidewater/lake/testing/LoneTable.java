@@ -2,6 +2,7 @@ package io.tidewater.lake.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -16,11 +17,24 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** One table in one catalog, with commits made by hand and nothing in the background. */
 public final class LoneTable implements AutoCloseable {
+    private static final Planners NO_PLANNERS = new Planners() {
+        @Override
+        public int count() {
+            return 0;
+        }
+
+        @Override
+        public Optional<List<DataFile>> ask(Question question, Deadline deadline) {
+            return Optional.empty();
+        }
+    };
+
     public final FaultyStore store;
 
     private final TableDefinition table;
@@ -44,7 +58,7 @@ public final class LoneTable implements AutoCloseable {
                 new FakeFiles(Path.of(""), store),
                 tasks,
                 settings.manifestCacheBytes(),
-                Planners.NONE);
+                NO_PLANNERS);
     }
 
     public TableWriter.Result commit(Change... changes) {
