@@ -48,7 +48,9 @@ final class Outlet {
         });
     }
 
-    /** Whether a batch would be sent without queueing. A producer that has stopped is opened again in the background. */
+    /**
+     * Whether a batch would be sent without queueing. A producer that has stopped is opened again in the background.
+     */
     boolean makeReady() {
         if (outstanding.get() == 0 && stopped && reopening.compareAndSet(false, true)) {
             Thread.startVirtualThread(this::reopen);

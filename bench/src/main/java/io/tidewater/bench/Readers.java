@@ -62,7 +62,8 @@ final class Readers {
     }
 
     /**
-     * Decides which reads will follow a batch. That happens before it is sent, so slow writes are sampled like any others.
+     * Decides which reads will follow a batch. That happens before it is sent, so slow writes are sampled like any
+     * others.
      *
      * @return what to do with its acknowledgment
      */

@@ -114,8 +114,8 @@ final class Writer {
         Level level = source.stream.level();
         Consumer<WriteAck> followUp = level == Level.DURABLE ? _ -> {} : readers.follow(load, receipt, dueNanos);
 
-        // Inventing rows and noting them is the generator's own work, done ahead. Encoding them is a client's, and is
-        // timed.
+        // Inventing rows and noting them is the generator's own work, done ahead. Encoding them is a client's,
+        // and is timed.
         Timeline.sleepUntil(dueNanos);
         long sentNanos = Timeline.now();
         return outlet.send(rows.toBatch()).whenComplete((ack, failure) -> {

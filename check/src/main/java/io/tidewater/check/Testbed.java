@@ -10,7 +10,10 @@ public interface Testbed {
 
     List<String> nodes();
 
-    /** Of the process's HTTP port. A node's port for its peers and native clients is the next one, and then comes PostgreSQL's. */
+    /**
+     * Of the process's HTTP port. A node's port for its peers and native clients is the next one, and then comes
+     * PostgreSQL's.
+     */
     URI urlOf(String name);
 
     String storeAccessKey();

@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The lake's deciding classes on one thread, in an order drawn from a seed. Every upload, message and conditional PUT is
- * an event that may wait any time or be lost. Two committers compete throughout, and deposed leaders go on sealing.
+ * The lake's deciding classes on one thread, in an order drawn from a seed. Every upload, message and conditional PUT
+ * is an event that may wait any time or be lost. Two committers compete throughout, and deposed leaders go on sealing.
  */
 final class HandoffSimulation implements SimulatedTable.Surroundings {
     private static final int PARTITIONS = 3;

@@ -64,7 +64,10 @@ public final class Ledger {
         return questions;
     }
 
-    /** Call it before the batch is sent. Each receipt must end in {@link #acknowledge}, {@link #withdraw} or {@link #fail}. */
+    /**
+     * Call it before the batch is sent. Each receipt must end in {@link #acknowledge}, {@link #withdraw} or
+     * {@link #fail}.
+     */
     public Receipt record(int partition, Rows rows) {
         Audit.Entry entry = audit.summarize(partition, rows);
         audit.add(entry, 1);

@@ -27,7 +27,9 @@ public final class Reading implements AutoCloseable {
         return question.query(subject, firstBucket);
     }
 
-    /** Blocks until the batches that the answer may hold have been acknowledged, since only that gives their positions. */
+    /**
+     * Blocks until the batches that the answer may hold have been acknowledged, since only that gives their positions.
+     */
     public void judge(List<ColumnBatch> rows, Token cutToken) throws InterruptedException {
         Verdict verdict = ledger.verdict();
         if (!ledger.awaitAcknowledgments()) {

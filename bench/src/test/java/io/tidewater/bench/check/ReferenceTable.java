@@ -20,7 +20,9 @@ import java.util.stream.Collectors;
 import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 
-/** A workload's table in plain DuckDB, which answers the checker's own SQL at any cut. Its rows are in {@code stored}. */
+/**
+ * A workload's table in plain DuckDB, which answers the checker's own SQL at any cut. Its rows are in {@code stored}.
+ */
 final class ReferenceTable implements AutoCloseable {
     final List<Column> columns = new ArrayList<>();
 

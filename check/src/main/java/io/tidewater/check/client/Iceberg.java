@@ -30,8 +30,8 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /**
- * An outside reader, for one thread. It loads a table from the REST catalog, plans it with Iceberg's library and reads the
- * files with a plain DuckDB. Files never change, so it reads each once.
+ * An outside reader, for one thread. It loads a table from the REST catalog, plans it with Iceberg's library and reads
+ * the files with a plain DuckDB. Files never change, so it reads each once.
  */
 public final class Iceberg implements AutoCloseable {
     private static final String TABLES = "/iceberg/v1/namespaces/default/tables/";

@@ -179,7 +179,10 @@ public final class Injector {
         Files.move(copy, disk);
     }
 
-    /** Takes a node that is no voter out of the cluster for good. What is started later under its name is new to the cluster. */
+    /**
+     * Takes a node that is no voter out of the cluster for good. What is started later under its name is new to the
+     * cluster.
+     */
     private void replace(String node) {
         announce(FaultKind.REPLACE, node);
         progress.awaitOperation("drain", node);

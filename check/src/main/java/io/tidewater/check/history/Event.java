@@ -103,7 +103,10 @@ public sealed interface Event {
      */
     record Listing(Call call, List<Placed> batches, boolean complete) implements Exchange {}
 
-    /** A statement about one of the side tables or spare columns, which hold no values. Either's name is in {@code table}. */
+    /**
+     * A statement about one of the side tables or spare columns, which hold no values. Either's name is in
+     * {@code table}.
+     */
     record Definition(Call call, Verb verb, String table) implements Exchange {
         public static final String COLUMN_PREFIX = "spare_";
 

@@ -8,8 +8,8 @@ import java.util.Deque;
 import java.util.SplittableRandom;
 
 /**
- * Creates and drops small tables beside the main one, adds, widens, renames and drops columns of the main one, and looks for
- * each on every node. No name is used twice.
+ * Creates and drops small tables beside the main one, adds, widens, renames and drops columns of the main one, and
+ * looks for each on every node. No name is used twice.
  */
 final class Definer {
     private static final int LIVE_TABLES = 4;

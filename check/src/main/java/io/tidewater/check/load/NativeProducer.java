@@ -27,8 +27,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A producer of the Java client, which resends and settles by itself. Its delivery timeout is shorter than many faults, so it
- * often stops. It is then opened again, and its next sequence says which of its batches were written.
+ * A producer of the Java client, which resends and settles by itself. Its delivery timeout is shorter than many faults,
+ * so it often stops. It is then opened again, and its next sequence says which of its batches were written.
  */
 final class NativeProducer {
     private static final long DELIVERY_MILLIS = 4_000;

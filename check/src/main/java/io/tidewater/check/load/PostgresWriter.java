@@ -15,7 +15,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Writes by INSERT and COPY, which have no producer and so are never sent again, and reads each write back without a token. */
+/**
+ * Writes by INSERT and COPY, which have no producer and so are never sent again, and reads each write back without a
+ * token.
+ */
 final class PostgresWriter {
     private final Session session;
     private final Postgres postgres;

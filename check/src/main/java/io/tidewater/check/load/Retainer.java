@@ -14,8 +14,8 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the numbers from 0, with the time, to a table that keeps them for seconds. It reads that table with its view, now and at
- * earlier cuts. Each number is durable before the next is sent, so that a restore takes none back.
+ * Writes the numbers from 0, with the time, to a table that keeps them for seconds. It reads that table with its view,
+ * now and at earlier cuts. Each number is durable before the next is sent, so that a restore takes none back.
  */
 final class Retainer {
     private static final int KEPT_CUTS = 8;

@@ -13,7 +13,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Whatever an acknowledgment, status, wait or watermark called durable, or an outside reader saw, is in the same place after a restore. */
+/**
+ * Whatever an acknowledgment, status, wait or watermark called durable, or an outside reader saw, is in the same place
+ * after a restore.
+ */
 final class DurableKept implements Rule {
     private final Map<Integer, Long> durablePositions = new HashMap<>();
     private final Set<Batch> durableBatches = new HashSet<>();

@@ -5,7 +5,10 @@ import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Via;
 
-/** An Iceberg reader has every row that was called durable before it began. Other rules show that it has only durable rows. */
+/**
+ * An Iceberg reader has every row that was called durable before it began. Other rules show that it has only durable
+ * rows.
+ */
 final class OutsideReadsDurable implements Rule {
     private final Floors durable = new Floors();
 

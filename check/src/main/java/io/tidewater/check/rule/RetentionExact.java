@@ -3,7 +3,10 @@ package io.tidewater.check.rule;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.RecentRead;
 
-/** Retention removes only the oldest rows, none before its time, and the same from a view. An earlier cut is whole or refused. */
+/**
+ * Retention removes only the oldest rows, none before its time, and the same from a view. An earlier cut is whole or
+ * refused.
+ */
 final class RetentionExact implements Rule {
     @Override
     public void see(Entry entry, Ledger ledger, Violations violations) {

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * A watermark is no lower than anything that any node had said of its stage before it was asked for. Beyond
- * {@code accepted}, it names no row that is lost. Of the stages, only {@code durable} must outlast the loss of all disks.
+ * {@code accepted}, it names no row that is lost. Of the stages, only {@code durable} must outlast the loss of all
+ * disks.
  */
 final class WatermarksRise implements Rule {
     private final Map<String, Floors> stages = new HashMap<>();

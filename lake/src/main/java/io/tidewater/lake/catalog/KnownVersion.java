@@ -161,8 +161,8 @@ public final class KnownVersion {
     }
 
     /**
-     * Manifests double in size as they age, so a version has only a few small ones. A backfill can put thousands of files
-     * beside today's, so those that compaction has yet to finish count as small for longer.
+     * Manifests double in size as they age, so a version has only a few small ones. A backfill can put thousands of
+     * files beside today's, so those that compaction has yet to finish count as small for longer.
      */
     private static boolean isResident(ManifestRef ref) {
         return ref.files() <= (ref.shelf().settled() ? RESIDENT_FILES : RESIDENT_UNSETTLED_FILES);

@@ -18,8 +18,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Spreads the planning of a huge table over the query nodes. A manifest always goes to the same one, so their caches add up.
- * The asking node's pin keeps the manifest in the store.
+ * Spreads the planning of a huge table over the query nodes. A manifest always goes to the same one, so their caches
+ * add up. The asking node's pin keeps the manifest in the store.
  */
 public final class PeerPlanners implements Planners {
     private static final long TIMEOUT_MILLIS = 5_000;

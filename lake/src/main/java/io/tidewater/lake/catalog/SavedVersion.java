@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A late version of one table on this node's disk, so that recent rows can be read when every node has restarted while the
- * store is down. Any committed version gives exact answers or errors, so it may be old, and it is not synced.
+ * A late version of one table on this node's disk, so that recent rows can be read when every node has restarted while
+ * the store is down. Any committed version gives exact answers or errors, so it may be old, and it is not synced.
  */
 final class SavedVersion {
     private static final long INTERVAL_MILLIS = 10_000;

@@ -35,8 +35,8 @@ public final class History {
     }
 
     /**
-     * Landmarks thin out with age: a multiple of 2^k stays for 2 * 2^k versions. So for any version there is one that is
-     * at most about twice as old, or the table is not twice as old.
+     * Landmarks thin out with age: a multiple of 2^k stays for 2 * 2^k versions. So for any version there is one that
+     * is at most about twice as old, or the table is not twice as old.
      */
     static List<CommitId> landmarks(List<CommitId> before, CommitId current) {
         return Stream.concat(before.stream(), Stream.of(current))

@@ -16,8 +16,8 @@ import java.util.stream.Gatherers;
 
 /**
  * Decides which manifests one commit writes. On each shelf, the new files and the survivors of changed manifests go
- * into one manifest, which swallows those of up to twice its size. So a shelf has only a logarithmic number that are not
- * full, and a file is rewritten a logarithmic number of times. Full manifests are cut in order of day.
+ * into one manifest, which swallows those of up to twice its size. So a shelf has only a logarithmic number that are
+ * not full, and a file is rewritten a logarithmic number of times. Full manifests are cut in order of day.
  */
 final class ManifestLayout {
     static final int MAX_FILES = 8_192;

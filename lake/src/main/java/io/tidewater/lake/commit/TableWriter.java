@@ -30,7 +30,8 @@ public final class TableWriter {
 
     /**
      * @param version a committed version that holds the changes taken, and against which the others were refused
-     * @param taken for each change. One that is refused may have been taken before, by an attempt whose outcome was lost
+     * @param taken for each change. One that is refused may have been taken before, by an attempt whose outcome was
+     *     lost
      * @param retired the objects that this version stopped needing
      */
     public record Result(long version, List<Boolean> taken, List<Retired> retired) {}
@@ -54,7 +55,9 @@ public final class TableWriter {
         this.term = term;
     }
 
-    /** Takes the definition too, if it is newer. If this fails, the changes may be committed all the same, now or later. */
+    /**
+     * Takes the definition too, if it is newer. If this fails, the changes may be committed all the same, now or later.
+     */
     public Result commit(TableDefinition table, List<Change> changes, Deadline deadline) {
         while (true) {
             Result result = attempt(table, changes, deadline);
@@ -124,7 +127,9 @@ public final class TableWriter {
                 store.objects().locationOf(Keys.metadata(tableId, commit)));
     }
 
-    /** Blocks, and fails if the store shows that this writer has been replaced. Unlike the rest, any thread may call it. */
+    /**
+     * Blocks, and fails if the store shows that this writer has been replaced. Unlike the rest, any thread may call it.
+     */
     void confirmStanding(Deadline deadline) {
         store.head(tableId, deadline).ifPresent(head -> requireStanding(head.pointer()));
     }

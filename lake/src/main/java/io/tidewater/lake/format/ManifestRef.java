@@ -23,8 +23,8 @@ public record ManifestRef(
         long firstSourceVersion,
         long lastSourceVersion) {
     /**
-     * The kind of files in a manifest. Iceberg needs a manifest for each partition spec, and keeping settled files apart
-     * means that compaction never rewrites the large manifests of history.
+     * The kind of files in a manifest. Iceberg needs a manifest for each partition spec, and keeping settled files
+     * apart means that compaction never rewrites the large manifests of history.
      */
     public record Shelf(boolean byDay, boolean settled) {}
 

@@ -33,7 +33,10 @@ public final class SealQueue {
     private static final long RETRY_MILLIS = 100;
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** The node's backlog: of this table, of all tables (which matters only under pressure), and as a share of its budget. */
+    /**
+     * The node's backlog: of this table, of all tables (which matters only under pressure), and as a share of its
+     * budget.
+     */
     public record Load(long tableBytes, long nodeBytes, double pressure) {}
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */

@@ -6,8 +6,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Lets a node's large uploads run side by side while the store keeps up, and one at a time, in order, while it does not.
- * Sharing a narrow link would make them all late, and socket buffers then hide their progress for so long that they time out.
+ * Lets a node's large uploads run side by side while the store keeps up, and one at a time, in order, while it does
+ * not. Sharing a narrow link would make them all late, and socket buffers then hide their progress for so long that
+ * they time out.
  */
 final class UploadTurns {
     private static final long BASE_MILLIS = 5_000;

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 
-/** Deletes one table's garbage. Its list is only in memory: after a change of committer, the {@link Sweeper} refills it. */
+/**
+ * Deletes one table's garbage. Its list is only in memory: after a change of committer, the {@link Sweeper} refills it.
+ */
 final class Collector implements AutoCloseable {
     private static final int KEYS_PER_DELETE = 1_000;
 

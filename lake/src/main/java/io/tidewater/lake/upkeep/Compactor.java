@@ -156,7 +156,9 @@ final class Compactor implements AutoCloseable {
         return now.values().stream().flatMap(List::stream);
     }
 
-    /** Raises the floor and removes the files below it. Returns those that must be rewritten, since they straddle it. */
+    /**
+     * Raises the floor and removes the files below it. Returns those that must be rewritten, since they straddle it.
+     */
     private List<FileEntry> applyRetention(KnownVersion version, Set<String> busy) {
         Root root = version.root();
         Column time = root.table().timeColumn().orElse(null);
@@ -185,7 +187,9 @@ final class Compactor implements AutoCloseable {
                 .toList();
     }
 
-    /** The least busy query node. Among those, one that is no relay and is likely to have the most of the input cached. */
+    /**
+     * The least busy query node. Among those, one that is no relay and is likely to have the most of the input cached.
+     */
     private Optional<String> chooseWorker(MergePolicy.Job job) {
         Map<String, Long> load = running.stream()
                 .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))

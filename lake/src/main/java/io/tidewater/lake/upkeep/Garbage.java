@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * The objects of one table that no future version can name, and which of them may be deleted. Each was needed by a range
- * of versions, and goes once nobody can be reading any of those. It does no I/O and reads no clock.
+ * The objects of one table that no future version can name, and which of them may be deleted. Each was needed by a
+ * range of versions, and goes once nobody can be reading any of those. It does no I/O and reads no clock.
  */
 public final class Garbage {
     /** Beyond this, objects are left for a sweep to find again. */

@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Deletes the objects of dropped tables. The running node with the lowest ID looks for them, as does one that drops. */
+/**
+ * Deletes the objects of dropped tables. The running node with the lowest ID looks for them, as does one that drops.
+ */
 public final class Janitor implements AutoCloseable {
     private final NodeContext node;
     private final Cluster cluster;

@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
  *
  * <p>Files are merged within a group: one day's, or the unsplit ones. A merge takes a group's smallest files, and only
  * if it makes even the largest of them several times larger. So a row is rewritten a logarithmic number of times on its
- * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old days
- * under a backfill wait until it pauses, or for many more. A group that has gone quiet is tidied up at a small,
+ * way to a settled file. Queries pay for each recent file, so recent groups merge at {@code compaction.fan_in}; old
+ * days under a backfill wait until it pauses, or for many more. A group that has gone quiet is tidied up at a small,
  * fixed rate of work.
  */
 public final class MergePolicy {
@@ -101,8 +101,8 @@ public final class MergePolicy {
     }
 
     /**
-     * Whether a job that is due should wait for others to end. The days of a backfill come due together, and merging them all
-     * at once would take the disks from the logs. With a long queue of jobs, though, catching up matters more.
+     * Whether a job that is due should wait for others to end. The days of a backfill come due together, and merging
+     * them all at once would take the disks from the logs. With a long queue of jobs, though, catching up matters more.
      */
     static boolean waitsItsTurn(Job job, int dueJobs, List<Job> running, int nodes, long today) {
         Predicate<Job> isPaced =

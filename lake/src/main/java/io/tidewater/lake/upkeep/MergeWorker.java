@@ -28,7 +28,9 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
-/** Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long. */
+/**
+ * Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long.
+ */
 public final class MergeWorker implements AutoCloseable {
     private static final long LARGE_ROWS = 20_000_000;
     private static final long LARGE_BYTES = 256 << 20;

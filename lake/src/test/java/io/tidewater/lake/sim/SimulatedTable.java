@@ -24,7 +24,10 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** A table's objects and its pointer. Every version is checked as it is committed. A data file is a list of {@link Row}s. */
+/**
+ * A table's objects and its pointer. Every version is checked as it is committed. A data file is a list of
+ * {@link Row}s.
+ */
 public final class SimulatedTable {
     /** The clock, the faults, the readers and the log. */
     public interface Surroundings {

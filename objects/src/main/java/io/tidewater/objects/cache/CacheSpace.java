@@ -221,7 +221,10 @@ final class CacheSpace {
         }
     }
 
-    /** It shrinks to leave the disk some room, but not to nothing: on a full disk, queries then take turns in what is left. */
+    /**
+     * It shrinks to leave the disk some room, but not to nothing: on a full disk, queries then take turns in what is
+     * left.
+     */
     private long limitBytes(long freeBytes) {
         long possibleBytes = usedBytes + freeBytes;
         return Math.min(maxBytes, Math.max(possibleBytes - minFreeBytes, Math.min(possibleBytes, minFreeBytes / 4)));
