@@ -27,6 +27,7 @@ import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.route.LeaderRouter;
+import io.tidewater.server.route.Pauses;
 import io.tidewater.server.route.Tables;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.service.Workers;
@@ -162,7 +163,9 @@ public final class Node implements AutoCloseable {
                 0,
                 Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
-        Tables tables = new Tables(interposer.clusterForTables(cluster));
+        Pauses pauses = new Pauses(cluster, System::nanoTime);
+        timer.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        Tables tables = new Tables(interposer.clusterForTables(cluster), pauses);
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources = new StageSources(
                 interposer.logsForStages(log.logs()),
@@ -176,7 +179,8 @@ public final class Node implements AutoCloseable {
         WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
         laterWrites.complete(writes);
 
-        Services services = new Services(cluster, tables, writes, stages, query.sql(), own(new Workers(own.cores())));
+        Services services = new Services(
+                cluster, tables, writes, stages, pauses.before(query.sql()), own(new Workers(own.cores())));
         new NativeEndpoints(services, reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, routes);

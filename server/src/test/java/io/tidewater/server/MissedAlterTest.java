@@ -13,13 +13,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes through a node that was paused or cut off while the table's columns changed. */
+/** Writes through a node that was cut off while the table was altered. */
 class MissedAlterTest implements Interposer {
     private volatile Cluster anyNode;
     private volatile ClusterState lastHeard;
 
     @Test
-    void goodRowsAreNeitherBlamedNorChanged(@TempDir Path directory) throws IOException {
+    void goodRowsAreNeitherBlamedNorChangedNorMisplaced(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), this)) {
             cluster.sql(0, "CREATE TABLE t (n INTEGER, replaced TEXT, rounded REAL) WITH (partitions = 1)");
             lastHeard = anyNode.state();
@@ -46,6 +46,14 @@ class MissedAlterTest implements Interposer {
             assertThat(cluster.sql(0, "SELECT n, concat(added, replaced, rounded) FROM t ORDER BY n")
                             .get("rows"))
                     .hasToString("[[1,\"\"],[2,\"a\"],[3,\"r\"],[4,\"0.1\"],[5000000000,\"\"]]");
+
+            lastHeard = anyNode.state();
+            cluster.sql(0, "ALTER TABLE t RENAME TO earlier");
+            cluster.sql(0, "CREATE TABLE t (n INTEGER) WITH (partitions = 1)");
+            assertThat(write(cluster, "{'n': 5}").text()).contains("UNAVAILABLE", "not_written");
+            lastHeard = null;
+            write(cluster, "{'n': 5}").ok();
+            assertThat(cluster.sql(0, "FROM t").get("rows")).hasToString("[[5]]");
         }
     }
 

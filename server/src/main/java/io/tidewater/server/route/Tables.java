@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
 /** Looks tables up in this node's picture of the cluster, and asks the controller before it calls one unknown. */
 public final class Tables {
     /** Without the controller's quorum, this node's picture is the best there is. */
-    private static final long REFRESH_MILLIS = 1_000;
+    static final long REFRESH_MILLIS = 1_000;
 
     private final Cluster cluster;
+    private final Pauses pauses;
 
-    public Tables(Cluster cluster) {
+    public Tables(Cluster cluster, Pauses pauses) {
         this.cluster = cluster;
+        this.pauses = pauses;
     }
 
     public CompletableFuture<TablePlacement> byName(String name, Deadline deadline) {
-        return find(state -> state.findTable(name), "There is no table named " + name, deadline);
+        return pauses.caughtUp()
+                .thenCompose(_ -> find(state -> state.findTable(name), "There is no table named " + name, deadline));
     }
 
     public CompletableFuture<TablePlacement> byId(long tableId, Deadline deadline) {

@@ -7,41 +7,51 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Codec;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.fanout.Codecs;
 import io.tidewater.spi.table.TableDefinition;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
- * A write on its way to the leader. ALTER TABLE does not wait for a node that is paused or cut off, so the node that turned the
- * rows' names into columns may have done so under an old schema.
+ * A write on its way to the leader. DDL does not wait for a node that is cut off, so the write says under which definition its
+ * names were looked up.
  */
-record ForwardedWrite(int schemaVersion, WriteRequest request) {
+record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request) {
     static final Codec<ForwardedWrite> CODEC = Codecs.of(
-            (write, out) -> WriteRequest.CODEC.encode(write.request, out.writeInt(write.schemaVersion)),
-            in -> new ForwardedWrite(in.readInt(), WriteRequest.CODEC.decode(in)));
+            (write, out) -> {
+                Codecs.TEXT.encode(write.tableName, out);
+                WriteRequest.CODEC.encode(write.request, out.writeInt(write.schemaVersion));
+            },
+            in -> new ForwardedWrite(Codecs.TEXT.decode(in), in.readInt(), WriteRequest.CODEC.decode(in)));
 
     private static final long RETRY_MILLIS = 100;
 
-    /** Null unless a name now means another column, or values were rounded to a type that has since been widened. */
-    @Nullable
-    Problem refusalUnder(TableDefinition table) {
-        if (schemaVersion >= table.schema().version()) {
-            return null;
-        }
-        return table.schema(schemaVersion).columns().stream()
-                .filter(then -> request.batch().indexOf(then.fieldId()) >= 0)
-                .filter(then -> table.schema()
-                        .find(then.name())
-                        .filter(now -> wouldDiffer(then, now))
-                        .isPresent())
-                .findFirst()
-                .map(column -> Problem.of(
+    /** Present if a name now means another table or column, or values were rounded to a type that has since been widened. */
+    Optional<Problem> refusalUnder(ClusterState state) {
+        return Optional.ofNullable(state.tables().get(request.tableId()))
+                .map(TablePlacement::definition)
+                .filter(table -> hasLostName(table, state) || hasAlteredColumn(table))
+                .map(_ -> Problem.of(
                                 ErrorCode.UNAVAILABLE,
-                                "Column %s was altered before these rows arrived; send them again"
-                                        .formatted(column.name()))
+                                "%s was altered before these rows arrived; send them again".formatted(tableName))
                         .withOutcome(Outcome.NOT_WRITTEN)
-                        .withRetryAfterMillis(RETRY_MILLIS))
-                .orElse(null);
+                        .withRetryAfterMillis(RETRY_MILLIS));
+    }
+
+    private boolean hasLostName(TableDefinition table, ClusterState state) {
+        return !table.name().equalsIgnoreCase(tableName)
+                && state.findTable(tableName).isPresent();
+    }
+
+    private boolean hasAlteredColumn(TableDefinition table) {
+        return schemaVersion < table.schema().version()
+                && table.schema(schemaVersion).columns().stream()
+                        .filter(then -> request.batch().indexOf(then.fieldId()) >= 0)
+                        .anyMatch(then -> table.schema()
+                                .find(then.name())
+                                .filter(now -> wouldDiffer(then, now))
+                                .isPresent());
     }
 
     private static boolean wouldDiffer(Column then, Column now) {

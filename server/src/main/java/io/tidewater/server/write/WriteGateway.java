@@ -90,7 +90,7 @@ public final class WriteGateway implements RowWriter {
         verify(table, given, access);
         WriteRequest request = given.by(access.principal());
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
-        return new Forwarding(table.schema().version(), request, deadline)
+        return new Forwarding(table, request, deadline)
                 .run()
                 .thenCompose(ack -> reachLevel(ack, request.level(), deadline));
     }
@@ -145,9 +145,9 @@ public final class WriteGateway implements RowWriter {
     }
 
     private CompletableFuture<WriteAck> appendForwarded(ForwardedWrite write) {
-        TablePlacement table = cluster.state().tables().get(write.request().tableId());
-        Problem refusal = table == null ? null : write.refusalUnder(table.definition());
-        return refusal == null ? logs.append(write.request()) : CompletableFuture.failedFuture(refusal.toException());
+        return write.refusalUnder(cluster.state())
+                .map(refusal -> CompletableFuture.<WriteAck>failedFuture(refusal.toException()))
+                .orElseGet(() -> logs.append(write.request()));
     }
 
     private WriteStatus withLevel(WriteStatus status) {
@@ -213,7 +213,7 @@ public final class WriteGateway implements RowWriter {
 
     /** One write on its way to the leader, over as many attempts as are safe. */
     private final class Forwarding {
-        private final int schemaVersion;
+        private final TableDefinition table;
         private final WriteRequest request;
         private final Deadline deadline;
         private final CompletableFuture<WriteAck> result = new CompletableFuture<>();
@@ -223,8 +223,8 @@ public final class WriteGateway implements RowWriter {
         private volatile @Nullable Problem lastProblem;
         private CompletableFuture<List<Integer>> lastAttempt = CompletableFuture.completedFuture(List.of());
 
-        Forwarding(int schemaVersion, WriteRequest request, Deadline deadline) {
-            this.schemaVersion = schemaVersion;
+        Forwarding(TableDefinition table, WriteRequest request, Deadline deadline) {
+            this.table = table;
             this.request = request;
             this.deadline = deadline;
         }
@@ -253,7 +253,8 @@ public final class WriteGateway implements RowWriter {
             }
             uncertain.incrementAndGet();
             lastProblem = null;
-            ForwardedWrite timed = new ForwardedWrite(schemaVersion, request.within(deadline.remainingMillis()));
+            ForwardedWrite timed = new ForwardedWrite(
+                    table.name(), table.schema().version(), request.within(deadline.remainingMillis()));
             lastAttempt = node.peers()
                     .call(nodeId, FORWARD, timed, deadline.remainingMillis() + ANSWER_GRACE_MILLIS)
                     .handle((ack, failure) -> {
