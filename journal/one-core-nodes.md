@@ -38,3 +38,9 @@ C2 took 12% of a core in the fourth minute, and its bursts and the code cache's 
 
 A merge went to the node that wrote most of its input, which is the busiest ingest node, and its result made that node the choice for
 the next level too. Five or so saturated nodes then held up all 300. So ingest nodes got no query role, and merges and committers avoid relays.
+
+## A thousand
+
+Membership was the easy part: 1,000 nodes joined in 23 s, and the controller's leader used half a core. The reads took seconds with the mean machine at 40%.
+To reach the number I had put two nodes on each of 17 machines, and those were saturated throughout. That was a mistake in a system that waits for its slowest
+node: 983 nodes would have told more. [The figures](../docs/large-clusters.md#1000-nodes) are therefore no measure of what a warm, even cluster of that size does.
