@@ -273,13 +273,14 @@ public final class Voter implements AutoCloseable {
     }
 
     private void watchLeader(RaftMember current) throws IOException {
+        String askedBy = yielding;
+        yielding = null;
         String leader = current.leader();
         if (leader == null || leader.equals(self)) {
             awaitAlarm(LeaderWatch.PERIOD_MILLIS);
             return;
         }
-        if (leader.equals(yielding)) {
-            yielding = null;
+        if (leader.equals(askedBy)) {
             LOG.info("The controller's leader {} gives way, so {} stands for election", leader, self);
             current.succeed(leader);
         }
