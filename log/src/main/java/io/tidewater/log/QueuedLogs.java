@@ -9,6 +9,7 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -130,7 +131,7 @@ final class QueuedLogs implements PartitionLogs {
 
     private @Nullable Problem check(String producer, long queueLimitBytes) {
         if (ByteBufUtil.utf8Bytes(ProducerNames.idOf(producer)) > WriteRequest.MAX_PRODUCER_BYTES
-                || hasLoneSurrogate(producer)) {
+                || !Utf8.canEncode(producer)) {
             return refusal(
                     ErrorCode.INVALID_REQUEST,
                     "A producer's name must be Unicode text of at most %d bytes"
@@ -145,16 +146,6 @@ final class QueuedLogs implements PartitionLogs {
                     .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(50, 150));
         }
         return null;
-    }
-
-    /** Such a name would be stored as another. */
-    private static boolean hasLoneSurrogate(String name) {
-        for (int at = 0; at < name.length(); at += Character.charCount(name.codePointAt(at))) {
-            if (Character.getType(name.codePointAt(at)) == Character.SURROGATE) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private Problem stopped() {

@@ -48,6 +48,9 @@ public final class BatchBuilder {
         }
         for (int index = 0; index < values.length; index++) {
             try {
+                if (values[index] instanceof String text && !Utf8.canEncode(text)) {
+                    throw new IllegalArgumentException("it has half of a surrogate pair");
+                }
                 columns.get(index).add(values[index]);
             } catch (IllegalArgumentException e) {
                 truncate(row);

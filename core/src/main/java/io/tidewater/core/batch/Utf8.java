@@ -2,6 +2,7 @@ package io.tidewater.core.batch;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Checks a column's text where it lies. The JDK's decoder would allocate for each value, and copy it as well.
@@ -9,7 +10,7 @@ import java.lang.foreign.ValueLayout;
  * <p>Text beyond ASCII goes through a state machine, which has no branch to mispredict. A state is a bit offset, and a
  * byte's entry in the table holds the next state at each of those.
  */
-final class Utf8 {
+public final class Utf8 {
     private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
     private static final int BYTES_BETWEEN_SKIPS = 64;
     private static final int STATE_MASK = 63;
@@ -48,6 +49,16 @@ final class Utf8 {
     }
 
     private Utf8() {}
+
+    /** Whether the text has no half of a surrogate pair, which would be stored as a question mark. */
+    public static boolean canEncode(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            if (Character.isSurrogate(text.charAt(at))) {
+                return StandardCharsets.UTF_8.newEncoder().canEncode(text);
+            }
+        }
+        return true;
+    }
 
     /** The first row whose bytes are not well-formed UTF-8, or -1. */
     static int firstInvalidRow(ColumnVector text) {

@@ -2,6 +2,7 @@ package io.tidewater.core.batch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -15,6 +16,16 @@ class Utf8Test {
     private static final int[] EDGES = {
         0x7F, 0x80, 0x8F, 0x90, 0x9F, 0xA0, 0xBF, 0xC0, 0xC1, 0xC2, 0xDF, 0xE0, 0xED, 0xEF, 0xF0, 0xF4, 0xF5, 0xF8, 0xFF
     };
+
+    @Test
+    void aRowWithHalfASurrogatePairIsRefusedAndAddsNothing() {
+        BatchBuilder rows = new BatchBuilder(List.of(new Column(3, "note", ColumnType.TEXT, true)));
+
+        assertThatThrownBy(() -> rows.addRow("cut \uD83D")).hasMessageContaining("surrogate");
+
+        assertThat(rows.addRow("whole \uD83D\uDE00").build().column(0).textAt(0))
+                .isEqualTo("whole \uD83D\uDE00");
+    }
 
     @Test
     void itAgreesWithTheJavaLibraryWhereverTheValuesAreCut() {

@@ -115,7 +115,7 @@ public final class SqlEndpoint {
         return switch (value.getNodeType()) {
             case NULL -> null;
             case BOOLEAN -> value.booleanValue();
-            case STRING -> value.textValue();
+            case STRING -> Arguments.whole(value.textValue());
             case NUMBER -> value.numberValue();
             default -> throw Arguments.invalid("A parameter must be null, true, false, a number or a string");
         };

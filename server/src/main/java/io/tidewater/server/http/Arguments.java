@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.Utf8;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -66,7 +67,15 @@ public final class Arguments {
         if (!required(name).isTextual()) {
             throw invalid("'%s' must be a string".formatted(name));
         }
-        return values.get(name).textValue();
+        return whole(values.get(name).textValue());
+    }
+
+    /** JSON can spell half of a surrogate pair, which is no text. */
+    public static String whole(String text) {
+        if (!Utf8.canEncode(text)) {
+            throw invalid("A string has half of a surrogate pair");
+        }
+        return text;
     }
 
     public long number(String name, long max) {
