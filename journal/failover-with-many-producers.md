@@ -28,6 +28,19 @@ The traced run had the second and third changes, but not the first, and was wors
 fault it never caught up, with replication refusing writes and the nodes' tunnels near their limit. Whether the changes, other
 new code or busier hosts caused that is not known. No run on separate machines that could carry the load had all four.
 
+## Before and after
+
+Both set-ups took 1.5M rows/s from 10,020 producers, and no write failed in either.
+
+| Longest stall | Before: three nodes of 8 cores, five generators | With all four changes: one idle 32-core machine | Target |
+|---|---|---|---|
+| `kill -9` of the controller's leader | 4.2 s, the worse of two kills | 1.9 and 2.2 s in two runs | 1 s |
+| Pause | 4.0 s, the worse of two, one of that leader | 2.8 to 2.9 s in three runs | 2 s |
+
+The set-ups differ, so the gap is no measure of the changes. Both targets are still missed. In the 5 s around a kill on
+the one machine, the p99 of acknowledgments was 1.1 s. A third kill there fell in the warm-up, and was not measured.
+[The manual](../docs/deployment.md#faults) has the commands.
+
 ## Planned moves
 
 Leaders that went back to a returned node stalled writes for up to 1.7 s on those three nodes. A cold process got 128
@@ -37,4 +50,8 @@ With that rule for leaderships alone, growing from 12 to 24 one-core nodes stall
 of the traced stalls were on partitions whose leader stayed. The likely cause is that a recovery waited up to 2 s for every live
 replica, also a cold one that was busy catching up. It now goes on once the last leader and a quorum have answered. A first
 version of that made quick moves wait 331 ms for the lease of the leader before last, which a scripted test caught. The rule
-for replicas and this one were not measured on separate machines.
+for replicas and this one were not measured apart from other changes.
+
+With 240 producers on three separate nodes, a return once stalled writes for 6.0 s after a pause and 1.5 s after a kill, while
+a follower that was far behind could still get leaderships. With that ruled out and all the changes above, the worst of ten returns
+stalled them for 0.41 s.
