@@ -123,8 +123,6 @@ public final class Node implements AutoCloseable {
         Cluster cluster = control.cluster();
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.fanout().publishTo(context.metrics()::gauge);
-        KeyRing keys = new KeyRing(control);
-        gatekeeper.consult(keys);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
         EnginePart engine = own(EnginePart.start(context, objects.cache()));
         LakePart lake = own(LakePart.start(
@@ -163,9 +161,12 @@ public final class Node implements AutoCloseable {
                 0,
                 Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
-        Pauses pauses = new Pauses(cluster, System::nanoTime);
+        Cluster lookUps = interposer.clusterForTables(cluster);
+        Pauses pauses = new Pauses(lookUps, interposer::nanosForPauses);
         timer.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MILLIS, TimeUnit.MILLISECONDS);
-        Tables tables = new Tables(interposer.clusterForTables(cluster), pauses);
+        KeyRing keys = new KeyRing(control);
+        gatekeeper.consult(keys, pauses::isCatchingUp);
+        Tables tables = new Tables(lookUps, pauses);
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources = new StageSources(
                 interposer.logsForStages(log.logs()),

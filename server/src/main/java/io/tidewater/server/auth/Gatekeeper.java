@@ -9,6 +9,7 @@ import io.tidewater.spi.node.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ public final class Gatekeeper implements Keys {
     private final String clusterSecret;
     private final @Nullable KeyHashes adminKey;
     private volatile @Nullable KeyRing ring;
+    private volatile BooleanSupplier isCatchingUp = () -> false;
 
     /** An empty secret or key lets everyone in, which a node allows only on loopback. */
     public Gatekeeper(String clusterSecret, String adminKey) {
@@ -24,8 +26,13 @@ public final class Gatekeeper implements Keys {
         this.adminKey = adminKey.isEmpty() ? null : KeyHashes.of(adminKey);
     }
 
-    /** The ports open before the controller starts, and until then only the admin key is known. */
-    public void consult(KeyRing keys) {
+    /**
+     * The ports open before the controller starts, and until then only the admin key is known.
+     *
+     * @param isCatchingUp whether this node is just asking what it missed in a pause
+     */
+    public void consult(KeyRing keys, BooleanSupplier isCatchingUp) {
+        this.isCatchingUp = isCatchingUp;
         ring = keys;
     }
 
@@ -62,9 +69,13 @@ public final class Gatekeeper implements Keys {
             throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This cluster needs an API key");
         }
         KeyRing keys = knownKeys();
+        boolean mayBeNew = isCatchingUp.getAsBoolean();
         ApiKey found = keys.findByText(key);
         if (found == null) {
-            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
+            throw mayBeNew
+                    ? new TidewaterException(
+                            ErrorCode.UNAVAILABLE, "This node was paused, and may not know the newest keys")
+                    : new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
         }
         return new KeyAccess(keys, found);
     }

@@ -48,6 +48,10 @@ public final class Pauses {
         return news;
     }
 
+    public boolean isCatchingUp() {
+        return !caughtUp().isDone();
+    }
+
     /** Makes each statement wait until this node has caught up. */
     public SqlService before(SqlService sql) {
         return new SqlService() {
