@@ -1,13 +1,14 @@
 # Where the CPU goes, against the floor
 
-The target is the `halyard` burst, 4M rows a second, on 8 cores. It took 14.5, and now takes about 11. Figures are from an idle
+The target is the `halyard` burst, 4M rows a second, on 8 cores. It took 14.5, and now takes 9.4. Figures are from an idle
 virtual machine with 32 cores, and are single runs unless they have a range.
 
 ## Floor and profile
 
 The floor is only reasoned, from 45 bytes a row, 46,500 batches a second and the assumed unit costs below. The shares are
 async-profiler's, with kernel stacks, from a shared machine at 0.7 of the burst, 90 s after the nodes started. That run was held
-back by its disk, so it shows proportions. The cores are those shares of 11.
+back by its disk, so it shows proportions. The cores are those shares of 11, which is what the burst
+took when the profile was made.
 
 | Stage | Work that cannot be avoided | Floor, cores | Share | Cores |
 |---|---|---|---|---|
@@ -67,8 +68,8 @@ That damped the loop and did not end it: one warm run in three had a view lag of
 
 ## Second attempts
 
-Together with the work on the log and the views, these took the burst from 276,000 rows for each CPU-second, over 20 s, to about
-365,000 over several minutes. A longer run has less compiling and more merging, so the two are not quite alike. The changes
+Together with the work on the log and the views, these took the burst from 276,000 rows for each CPU-second, over 20 s, to
+425,000 (407,000 to 435,000) over 300 s. A longer run has less compiling and more merging, so the two are not quite alike. The changes
 were not timed one by one. The shares are from profiles at 0.7 of the burst, before and after. The
 compiler took 30% of the first and 11% of the second, so they are given without it.
 
@@ -92,4 +93,4 @@ All of this is only reasoned about, and the savings are read from the profile.
 | Hash and checksum a file while it is written, in place of reading it twice more | 0.7% |
 | Read the store's answers and sign its requests without the SDK's pipeline | 1% |
 
-They do not add up to the three cores that are missing. Those would have to come from the path of each small batch.
+They come to about half of the 1.4 cores that are missing. The rest would have to come from the path of each small batch.

@@ -29,6 +29,25 @@ once. The disk went from 800 to 1,270 MB/s. Such merges now take turns, one for 
 own threshold, but that would not help when a backfill ends and all its days go quiet together. They had also come due too early:
 seals of uneven size slipped past the rule that a split by day waits for 32 files. That is fixed as well.
 
+With that, three runs of 300 s at commit `25c1bb1` all held the rate, at 425,000 rows for each CPU-second (407,000 to 435,000), with
+1.1 rewrites of each row and every answer right. Each followed 30 s of `halyard` and 20 s of warm-up.
+
+| Median and range, ms | p50 | p99 | p99.9 |
+|---|---|---|---|
+| Ack | 6.8 | 112 (99 to 147) | 356 (268 to 522) |
+| Write-to-answer | 21 | 143 (129 to 217) | 506 (358 to 591) |
+| Durable ack | 552 | 1,311 (1,207 to 1,445) | 1,867 (1,726 to 2,238) |
+| View | 11.5 | 36 (35 to 45) | 113 (76 to 4,899) |
+| Search | 24 | 136 (128 to 190) | 349 (284 to 465) |
+| Lag of views | 82 | 123 (122 to 123) | 144 (142 to 1,822) |
+
+Write-to-answer still misses its 100 ms. In about three of four stretches of 5 s its p99 is under that, mostly 40 to 70 ms. The rest
+have spikes of up to 740 ms, and the acks' tail is of the same size. We suspect the disk, and did not prove it. One run also had a stall
+of view reads of about 5 s, whose cause is not known.
+
+A node was killed in one shorter run, at 0.4 of the burst on a shared machine. Write-to-answer p99 was 1,530 ms in those 5 s, and 130 ms in
+the next, as it had been before.
+
 **A wrong turn.** The kernel's count of bytes written by each process said that the log wrote twice what it was given. The disk's own
 count showed no such thing. We take it that a large page is counted whole each time a few bytes of it are dirtied.
 
