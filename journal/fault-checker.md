@@ -52,7 +52,7 @@ Six of the simulation's planted bugs were compiled into the log and given 75 s o
 
 ## What it found
 
-No run lost, doubled or misread a row, moved a watermark back, or reversed a final answer. All that it found lay outside the
+No run of the checker lost, doubled or misread a row, moved a watermark back, or reversed a final answer. All that it found lay outside the
 simulated core.
 
 | Finding | State |
@@ -123,8 +123,8 @@ The figures come from a poll every two seconds, on a machine of 8 cores. No rule
 
 ### The checker's own mistakes
 
-It was wrong three times. It waited for one node's health without noticing that another had exited. It asked three
-nodes for a drain, which needs four, and called the refusal a stall. When interrupted, it killed the nodes and then restarted them.
+It was wrong four times. It waited for one node's health without noticing that another had exited. It asked three
+nodes for a drain, which needs four, and called the refusal a stall. When interrupted, it killed the nodes and then restarted them. At the end of one run it took its own interrupt of Iceberg's planner for a crash, and gave no verdict.
 
 ## Runs
 
@@ -166,3 +166,39 @@ The later runs each had a machine of 8 cores, unless they say otherwise. From th
 | 6 | all | 3 | 1,106 | 504,794 | 1: a column that had been added was not known |
 | 13 | all | 6 with 5 voters, tight | 706 | 215,578 | 0 |
 | 7 | 12 kills, 10,000 producers | 3 | 242 | 287,525 | 0 |
+
+The last four runs are in [the manual](../docs/guarantees.md#results), and none found a violation. The 26 nodes had ten cores among them, so they ran without the optimizing compiler.
+
+## The other clients
+
+Throwaway Python scripts, which are not in the repository, drove what the checker leaves out. Each recorded what its clients sent and got, and held that against a
+listing of the table. The faults were kills of one or all nodes, planned stops, pauses, empty disks and store faults, but no network cuts. All ran on the shared machine.
+
+| Run | Load | Result |
+|---|---|---|
+| Two of about nine minutes with `--secure` and 28 faults in all. Each had a store outage of three minutes, with a kill and then a kill of all nodes in it. The second sent reads through relays, and made sorted copies of its backlog | 32,751 Python batches and 50 calls of `settle`; 5,786 PostgreSQL commits, 589 more with `40003`, and 1,437 rollbacks; 21 files, with `load` killed 38 times in mid-file; 38,127 events of the watermark stream; pyiceberg, `sql` and `wait`; keys made and revoked; columns altered under writes | No row lost, doubled or torn, and no watermark went back. 483 of 4,457 reads of tables, views and indexes were recomputed with pandas at their cuts, and all were right. Two findings, below |
+| Two upgrades from 0.1.0, killed with the store down and a backlog. In the second the store stayed down while the new release started | The same, through the Java and Python clients of 0.1.0, which ran on across the change. Then all disks were emptied | All right, cuts from before the upgrade too |
+| 12 kills or pauses while results of up to 1.6M rows were being read | Scans, views and searches, over HTTP, PostgreSQL cursors and `sql` | 20 were exact. The 4 whose own node died ended in an error |
+| 6,026 random statements over the ends of each type's range, with writes and 8 kills | Each ran as written, and again behind a window function that leaves all the work to DuckDB | No difference |
+
+### A node that has missed DDL
+
+DDL does not wait for a node that is down. One write in those runs got `INVALID_ROW` for a column that had been widened, in the instant that a paused node woke. The checker had
+missed it because its altered columns hold no values. To see how far it went, we paused a node, ran ten DDL statements, queued twelve requests in its sockets and woke it.
+In each of four rounds, some were served from the old picture. Besides false errors, it acknowledged rows into a table that had been renamed away, and read that table and a dropped view.
+A test then showed a value going to a dropped column whose name had been used again. Unlike the rest of this page's findings, these misplaced acknowledged data.
+
+| Option | Verdict |
+|---|---|
+| Ask the controller for every request | Only reasoned about. Writes must not need it |
+| Hold requests whenever the controller has been silent | Only reasoned about. It covers cuts too, but every failover of the controller would stall all writes |
+| Hold requests after the process has stood still for 750 ms, until the controller answers or a second passes | Chosen. All 72 requests of six rounds were then right |
+| A forwarded write names the table and schema version that it was read under, and the leader refuses it if a name has changed its meaning | Chosen too, since a node that is cut off notices no pause. It also refuses values rounded to a `REAL` that has become a `DOUBLE`, and lets any other change pass |
+
+The other finding was the same window for keys: a key made during the pause got `UNAUTHENTICATED`, on which clients give up. It now gets `UNAVAILABLE`. A key revoked
+during the pause still passed, in 24 tries of 24 that were queued there. Closing that would refuse every client after each long stall, and would not help on a node that is cut off.
+
+### Are the tests strict?
+
+Four bugs were planted in how a read of pieces goes on after a node's death. `DerivedLifecycleTest` missed one, which read the dead node's whole share again, because the node
+always died inside its first piece. It now dies inside its second, and all four are caught. `DerivedFaultsTest` caught a planted search that ignored the cut.
