@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidewater</groupId>
   <artifactId>tidewater</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A streaming lakehouse in which every stage says how far it has caught up</description>
   <licenses>
@@ -16,12 +16,18 @@
     <module>core</module>
     <module>client</module>
     <module>spi</module>
-    <module>store</module>
+    <module>peers</module>
+    <module>standin</module>
     <module>control</module>
     <module>log</module>
     <module>objects</module>
     <module>lake</module>
+    <module>columns</module>
+    <module>scan</module>
+    <module>sql</module>
+    <module>derived</module>
     <module>query</module>
+    <module>cuts</module>
     <module>sim</module>
     <module>server</module>
     <module>bench</module>

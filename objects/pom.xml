@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidewater-objects</artifactId>
   <description>Access to the object store, and the local file cache</description>
@@ -37,7 +37,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-store</artifactId>
+      <artifactId>tidewater-standin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidewater-server</artifactId>
   <description>A node: its parts wired together, and its network interfaces</description>
@@ -33,6 +33,16 @@
     <dependency>
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-cuts</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-peers</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -73,13 +83,20 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-peers</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-client</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-store</artifactId>
+      <artifactId>tidewater-standin</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

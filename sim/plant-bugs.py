@@ -27,7 +27,7 @@ LOG_BUGS = {
     "serve-before-activation": ("Leadership", "return assignment.isActive();", "return true;"),
     "no-wait-for-old-leases": ("Leadership", "|| local.now() < notBeforeMillis", ""),
     "restart-forgets-lease": ("Partitions", "local.now() + Timing.LEASE_GRANTED_MILLIS", "0"),
-    "lease-runs-from-answer": ("Link", "pong.sentMillis() + Timing.LEASE", "local.now() + Timing.LEASE"),
+    "lease-runs-from-answer": ("ReplicaLink", "pong.sentMillis() + Timing.LEASE", "local.now() + Timing.LEASE"),
     "lease-outlives-fence": ("Partition", "leader.endSession();", ""),
     "watermark-without-lease": ("LogNode", "&& leadership.leaseUntilMillis() > now", ""),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
@@ -47,10 +47,10 @@ LOG_BUGS = {
 CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
     "never-fails-over": ("Failover", "if (successors.isEmpty())", "if (true)"),
-    "displaced-run-stays-out": ("Link", "displaced || !isRegistered()", "!isRegistered()"),
-    "acts-on-an-earlier-runs-state": ("Link", "member.runId() == runId &&", ""),
+    "displaced-run-stays-out": ("NodeView", "displaced || !isRegistered()", "!isRegistered()"),
+    "acts-on-an-earlier-runs-state": ("NodeView", "member.runId() == runId &&", ""),
     "activates-on-an-old-report": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
-    "started-epochs-go-unreported": ("Link", "group(started)", "List.of()"),
+    "started-epochs-go-unreported": ("NodeView", "group(started)", "List.of()"),
 }
 COMMITTER_BUGS = {
     "commits-overlaps": (
@@ -84,7 +84,7 @@ BUGS = {
         ("log", LOG_SIMULATION, LOG_BUGS),
         ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
-        ("query", CLUSTER_SIMULATION, PLANNER_BUGS),
+        ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
     ]
     for name, bug in bugs.items()
 }

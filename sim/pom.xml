@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tidewater-sim</artifactId>
   <description>The deterministic simulation of a whole cluster; tests only</description>
@@ -51,7 +51,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-query</artifactId>
+      <artifactId>tidewater-scan</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -1,7 +1,7 @@
 package io.tidewater.cli;
 
-import io.tidewater.store.Faults;
-import io.tidewater.store.StoreServer;
+import io.tidewater.standin.Faults;
+import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

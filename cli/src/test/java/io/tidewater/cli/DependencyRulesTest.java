@@ -8,9 +8,9 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidewater.core.Deadline;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Which packages may know of which. */
@@ -19,29 +19,38 @@ class DependencyRulesTest {
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.tidewater");
 
+    private static final Map<String, String> MAY_USE = Map.ofEntries(
+            Map.entry("spi", "core"),
+            Map.entry("client", "core"),
+            Map.entry("bench", "core client"),
+            Map.entry("check", "core client"),
+            Map.entry("peers", "core spi"),
+            Map.entry("control", "core spi"),
+            Map.entry("log", "core spi"),
+            Map.entry("objects", "core spi"),
+            Map.entry("lake", "core spi"),
+            Map.entry("cuts", "core spi"),
+            Map.entry("columns", "core spi"),
+            Map.entry("scan", "core spi columns"),
+            Map.entry("sql", "core spi columns scan"),
+            Map.entry("derived", "core spi columns scan sql"),
+            Map.entry("query", "core spi columns scan sql derived"));
+
     @Test
     void thePartsOfANodeMeetOnlyThroughTheContracts() {
         var layers = layeredArchitecture().consideringOnlyDependenciesInLayers();
-        for (String module : List.of(
-                "core", "spi", "control", "log", "objects", "lake", "query", "server", "client", "bench", "store",
-                "check")) {
+        for (String module : Stream.concat(MAY_USE.keySet().stream(), Stream.of("core", "standin", "server"))
+                .toList()) {
             layers = layers.layer(module).definedBy("io.tidewater." + module + "..");
         }
-        for (String part : List.of("control", "log", "objects", "lake", "query")) {
-            layers = layers.whereLayer(part).mayOnlyAccessLayers("core", "spi");
+        for (var rule : MAY_USE.entrySet()) {
+            layers = layers.whereLayer(rule.getKey())
+                    .mayOnlyAccessLayers(rule.getValue().split(" "));
         }
         layers.whereLayer("core")
                 .mayNotAccessAnyLayer()
-                .whereLayer("store")
+                .whereLayer("standin")
                 .mayNotAccessAnyLayer()
-                .whereLayer("check")
-                .mayOnlyAccessLayers("core", "client")
-                .whereLayer("spi")
-                .mayOnlyAccessLayers("core")
-                .whereLayer("client")
-                .mayOnlyAccessLayers("core")
-                .whereLayer("bench")
-                .mayOnlyAccessLayers("core", "client")
                 .check(CLASSES);
     }
 
@@ -52,13 +61,14 @@ class DependencyRulesTest {
                 .resideInAPackage("io.tidewater.server..")
                 .should()
                 .dependOnClassesThat()
-                .haveNameMatching("io\\.tidewater\\.(control|log|objects|lake|query)\\.(?!.*Part(\\$.*)?$).*")
+                .haveNameMatching(
+                        "io\\.tidewater\\.(control|log|objects|lake|columns|scan|sql|derived|query)\\.(?!.*Part(\\$.*)?$).*")
                 .check(CLASSES);
     }
 
     @Test
-    void subpackagesHaveNoCycles() {
-        slices().matching("io.tidewater.(*).(**)").should().beFreeOfCycles().check(CLASSES);
+    void packagesHaveNoCycles() {
+        slices().matching("io.tidewater.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test
@@ -67,8 +77,8 @@ class DependencyRulesTest {
                         "org.apache.ratis..", "io.tidewater.control..",
                         "software.amazon..", "io.tidewater.objects..",
                         "org.apache.iceberg..", "io.tidewater.lake..",
-                        "org.apache.lucene..", "io.tidewater.query.search..",
-                        "org.duckdb..", "io.tidewater.query.engine..")
+                        "org.apache.lucene..", "io.tidewater.derived.search..",
+                        "org.duckdb..", "io.tidewater.scan.engine..")
                 .forEach((library, home) -> noClasses()
                         .that()
                         // The checker reads the store as an outside engine would.

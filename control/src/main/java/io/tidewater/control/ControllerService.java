@@ -23,7 +23,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A voter's service to the nodes: it runs a {@link Leadership} whenever Raft makes it leader, and else points to one. */
+/** A voter's service to the nodes: it runs a {@link ControllerTerm} whenever Raft makes it leader, and else points to one. */
 final class ControllerService implements AutoCloseable {
     /** Waking a thread is most of what an idle controller costs. */
     private static final long QUIET_TICK_MILLIS = 100;
@@ -35,13 +35,13 @@ final class ControllerService implements AutoCloseable {
     private final List<String> voters;
     private final Timing timing;
     private final Voter voter;
-    private final Leadership.Surroundings surroundings;
+    private final ControllerTerm.Surroundings surroundings;
     /** Its queue is bounded by its callers: each node has one sync, nudge and registration outstanding. */
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("controller").daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
 
     // Owned by the thread.
-    private @Nullable Leadership leadership;
+    private @Nullable ControllerTerm leadership;
     private boolean rehearsed;
     private @Nullable ScheduledFuture<?> nextTick;
 
@@ -54,7 +54,7 @@ final class ControllerService implements AutoCloseable {
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
-        surroundings = new Leadership.Surroundings(
+        surroundings = new ControllerTerm.Surroundings(
                 context, voter, store, tables, thread, () -> tickWithin(Controller.TICK_MILLIS));
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
@@ -120,7 +120,7 @@ final class ControllerService implements AutoCloseable {
             resign();
         }
         if (leadership == null && term != null && !thread.isShutdown()) {
-            leadership = new Leadership(surroundings, term, voters, timing);
+            leadership = new ControllerTerm(surroundings, term, voters, timing);
             leadership.start();
         }
         if (leadership != null) {

@@ -3,12 +3,12 @@ package io.tidewater.control;
 import static io.tidewater.spi.testing.Waiting.await;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.testing.LoopbackNode;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;

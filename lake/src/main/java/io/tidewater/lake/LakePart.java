@@ -1,12 +1,12 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.catalog.Follower;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.Keys;
@@ -82,7 +82,7 @@ public final class LakePart implements AutoCloseable {
             HotTier hotTier,
             ParquetFiles parquet) {
         LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
-        Follower.serve(node.peers(), part.versions);
+        VersionTracker.serve(node.peers(), part.versions);
         PeerPlanners.serve(node, part.versions, part.tasks);
         node.peers()
                 .fanout()

@@ -2,12 +2,12 @@ package io.tidewater.lake;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.catalog.Follower;
+import io.tidewater.lake.catalog.VersionTracker;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.seal.TableSealer;
-import io.tidewater.lake.upkeep.Duty;
+import io.tidewater.lake.upkeep.CommitterTerm;
 import io.tidewater.lake.upkeep.Garbage;
 import io.tidewater.lake.upkeep.Upkeep;
 import io.tidewater.spi.cluster.ClusterState;
@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 /** Starts and stops this node's work for each table as the controller's decisions change. */
 final class TableRoles implements AutoCloseable {
     /** Every node follows every table, and seals whichever partitions it leads. */
-    private record Attendance(long incarnation, Follower follower, TableSealer sealer) {
+    private record Attendance(long incarnation, VersionTracker follower, TableSealer sealer) {
         void close() {
             follower.close();
             sealer.close();
@@ -101,7 +101,7 @@ final class TableRoles implements AutoCloseable {
                     tableId,
                     _ -> new Attendance(
                             state.incarnation(),
-                            new Follower(tableId, node, services.catalog(), state, services.tasks()),
+                            new VersionTracker(tableId, node, services.catalog(), state, services.tasks()),
                             new TableSealer(services, tableId, state.incarnation())));
             table.follower().update(state);
             table.sealer().wake();
@@ -119,8 +119,8 @@ final class TableRoles implements AutoCloseable {
                 result -> garbage.add(result.retired(), result.version()),
                 node.metrics(),
                 services.tasks());
-        Duty duty =
-                new Duty(tableId, node, services.cluster(), services.catalog(), committer, settings, services.tasks());
+        CommitterTerm duty = new CommitterTerm(
+                tableId, node, services.cluster(), services.catalog(), committer, settings, services.tasks());
         return new Office(incarnation, placement.committerTerm(), committer, new Upkeep(duty, garbage));
     }
 

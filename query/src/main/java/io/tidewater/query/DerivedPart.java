@@ -1,20 +1,20 @@
 package io.tidewater.query;
 
-import io.tidewater.query.engine.Engine;
-import io.tidewater.query.search.IndexKind;
-import io.tidewater.query.search.IndexReads;
-import io.tidewater.query.search.SearchFunctions;
-import io.tidewater.query.sql.extension.Searches;
-import io.tidewater.query.sql.extension.Views;
-import io.tidewater.query.sql.plan.ViewCompiler;
-import io.tidewater.query.stage.StageService;
-import io.tidewater.query.stage.node.Neighbours;
-import io.tidewater.query.stage.node.StageSettings;
-import io.tidewater.query.stage.read.RawRows;
-import io.tidewater.query.view.ViewKind;
-import io.tidewater.query.view.ViewReads;
+import io.tidewater.derived.StageService;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.read.RawRows;
+import io.tidewater.derived.search.IndexKind;
+import io.tidewater.derived.search.IndexReads;
+import io.tidewater.derived.search.SearchFunctions;
+import io.tidewater.derived.view.ViewKind;
+import io.tidewater.derived.view.ViewReads;
+import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.sql.extension.Searches;
+import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.plan.ViewCompiler;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -14,7 +14,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
-import io.tidewater.query.engine.BatchStream;
+import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;

@@ -1,16 +1,16 @@
 package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.query.engine.DuckEngine;
-import io.tidewater.query.sql.plan.ViewCompiler;
-import io.tidewater.query.stage.node.Neighbours;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.scan.engine.DuckEngine;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.testing.LoopbackNode;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import io.tidewater.spi.testing.Waiting;
+import io.tidewater.sql.plan.ViewCompiler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.store.Faults;
-import io.tidewater.store.StoreServer;
+import io.tidewater.standin.Faults;
+import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

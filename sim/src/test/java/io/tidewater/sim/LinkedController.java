@@ -5,7 +5,7 @@ import static io.tidewater.log.sim.World.TABLE;
 import io.tidewater.control.leader.Controller;
 import io.tidewater.control.leader.SimulatedController;
 import io.tidewater.control.leader.Timing;
-import io.tidewater.control.link.Link;
+import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Command;
@@ -30,7 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
-/** The production controller, and a production {@link Link} between it and each run of a node's log. */
+/** The production controller, and a production {@link NodeView} between it and each run of a node's log. */
 final class LinkedController implements ControlPlane, SimulatedController.Surroundings {
     private static final long FAILURE_TIMEOUT_MILLIS = 1_000;
     private static final long FORGOTTEN_MILLIS = 3_000;
@@ -38,7 +38,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
     private static final class Run {
         final SimNode node;
         final Member member;
-        final Link link;
+        final NodeView link;
         final long versionAtStart;
         ClusterState published = ClusterState.UNKNOWN;
         long syncedAtMillis;
@@ -57,7 +57,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
                     roles,
                     Member.State.UP,
                     false);
-            link = new Link(node.id(), node.runId());
+            link = new NodeView(node.id(), node.runId());
         }
 
         boolean isOver() {
@@ -281,7 +281,7 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
     }
 
     /** If {@code update} returns true, the node asks for a sync. */
-    private void tell(SimNode node, Predicate<Link> update) {
+    private void tell(SimNode node, Predicate<NodeView> update) {
         Run run = runs.get(node);
         if (!run.isOver() && update.test(run.link) && !run.nudged) {
             run.nudged = true;

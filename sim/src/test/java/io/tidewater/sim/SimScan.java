@@ -9,7 +9,7 @@ import io.tidewater.log.sim.Requests;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
 import io.tidewater.log.sim.World;
-import io.tidewater.query.scan.coordinator.PlannedScan;
+import io.tidewater.scan.coordinator.PlannedScan;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.HotRows;

@@ -43,7 +43,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drives a {@link Link}. Heartbeats are answered on the network thread, changes are applied on a second and listeners
+ * Drives a {@link NodeView}. Heartbeats are answered on the network thread, changes are applied on a second and listeners
  * hear on a third, so slow listeners cannot make the node look dead.
  */
 public final class ControllerLink implements Cluster, AutoCloseable {
@@ -75,7 +75,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private final AtomicBoolean nudged = new AtomicBoolean();
 
     /** Guarded by itself. */
-    private final Link link;
+    private final NodeView link;
 
     /** Owned by the applier. */
     private final Feed feed = new Feed(ControlState.EMPTY);
@@ -96,7 +96,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         this.logIncarnation = logIncarnation;
         this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
-        link = new Link(self.id(), self.runId());
+        link = new NodeView(self.id(), self.runId());
         // Other nodes may be a thousand, all asking at once.
         registerEveryMillis =
                 voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
@@ -118,7 +118,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
-        return leader() != null && !read(Link::mustRegister) ? null : waitingFor;
+        return leader() != null && !read(NodeView::mustRegister) ? null : waitingFor;
     }
 
     public Map<String, String> credentials() {
@@ -147,7 +147,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         });
         long patienceMillis = LEAVE_PATIENCE_MILLIS
                 + Timing.heartbeatMillis(published.members().size());
-        await(() -> read(Link::hasHandedOver) || nowMillis() - syncedAtMillis > patienceMillis, deadline);
+        await(() -> read(NodeView::hasHandedOver) || nowMillis() - syncedAtMillis > patienceMillis, deadline);
     }
 
     @Override
@@ -229,14 +229,14 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         announcer.shutdownNow();
     }
 
-    private <T> T read(Function<Link, T> reader) {
+    private <T> T read(Function<NodeView, T> reader) {
         synchronized (link) {
             return reader.apply(link);
         }
     }
 
     /** If {@code update} returns true the leader is asked to sync, once for all updates until it does. */
-    private void tell(Function<Link, Boolean> update) {
+    private void tell(Function<NodeView, Boolean> update) {
         String current = leader;
         if (read(update) && current != null && !nudged.getAndSet(true)) {
             peers.send(current, ControlProtocol.NUDGE, Empty.VALUE);
@@ -281,7 +281,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
         return CompletableFuture.runAsync(() -> peers.locate(source.nodeId(), source.address()), applier)
                 .thenCompose(_ -> peers.call(
-                        source.nodeId(), ControlProtocol.NEWS, read(Link::state).version(), FETCH_MILLIS))
+                        source.nodeId(),
+                        ControlProtocol.NEWS,
+                        read(NodeView::state).version(),
+                        FETCH_MILLIS))
                 .handle((news, failure) -> failure == null ? news.changes() : List.of());
     }
 
@@ -291,7 +294,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     private void apply(List<byte[]> encoded) {
-        ControlState next = read(Link::state);
+        ControlState next = read(NodeView::state);
         for (byte[] bytes : encoded) {
             Change change = Change.decode(bytes);
             long before = next.version();

@@ -1,6 +1,6 @@
 package io.tidewater.control.leader;
 
-import io.tidewater.control.link.Link;
+import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
@@ -103,7 +103,7 @@ public final class SimulatedController {
     }
 
     /** Gives a node's link the news in a sync. */
-    public void apply(ControlProtocol.Sync sync, Link link) {
+    public void apply(ControlProtocol.Sync sync, NodeView link) {
         link.noteAddressee(sync.runId());
         ControlState state = link.state();
         for (byte[] change : sync.changes()) {

@@ -3,7 +3,7 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
-import io.tidewater.control.link.Link;
+import io.tidewater.control.link.NodeView;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The production {@link Controller} and {@link Link}s on a simulated clock and network, all drawn from one seed. */
+/** The production {@link Controller} and {@link NodeView}s on a simulated clock and network, all drawn from one seed. */
 final class Simulation {
     static final Timing TIMING = new Timing(1_000, 20_000, 3_000);
 
@@ -47,7 +47,7 @@ final class Simulation {
     /** A node whose log starts any epoch that a quorum of its replicas can be reached for. */
     final class Node {
         final Member member;
-        final Link link;
+        final NodeView link;
         final Set<String> cutFrom = new HashSet<>();
         Condition condition = Condition.RUNNING;
         boolean caughtUp = true;
@@ -65,7 +65,7 @@ final class Simulation {
             long runId = random.nextLong();
             member = new Member(
                     id, runId, id + ":7402", id + ":7401", zone, Set.of(Member.Role.INGEST), Member.State.UP, false);
-            link = new Link(id, runId);
+            link = new NodeView(id, runId);
         }
 
         boolean reaches(String otherId) {

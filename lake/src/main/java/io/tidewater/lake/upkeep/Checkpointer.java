@@ -20,10 +20,10 @@ final class Checkpointer implements AutoCloseable {
     private static final int MAX_DELTAS = 64;
     private static final long MAX_DELTA_BYTES = 16 << 20;
 
-    private final Duty duty;
+    private final CommitterTerm duty;
     private final Loop loop;
 
-    Checkpointer(Duty duty) {
+    Checkpointer(CommitterTerm duty) {
         this.duty = duty;
         this.loop = new Loop("Checkpointing table " + duty.tableId());
         loop.start(duty.tasks(), duty.pinned(this::round));
@@ -32,7 +32,7 @@ final class Checkpointer implements AutoCloseable {
     private long round(KnownVersion version) {
         Root root = version.root();
         if (isDue(root.stateFiles())) {
-            Deadline deadline = Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS);
+            Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
             ObjectStore store = duty.backgroundStore();
             byte[] bytes = SideFile.STATE.wrap(List.of(StateCodec.encode(new TableStore(store).state(root, deadline))));
             String key = Keys.checkpoint(

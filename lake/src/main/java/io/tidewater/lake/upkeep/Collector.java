@@ -14,13 +14,13 @@ import java.util.stream.Gatherers;
 final class Collector implements AutoCloseable {
     private static final int KEYS_PER_DELETE = 1_000;
 
-    private final Duty duty;
+    private final CommitterTerm duty;
     private final Garbage garbage;
     private final PinSurvey pins;
     private final LongAdder deleted;
     private final Loop loop;
 
-    Collector(Duty duty, Garbage garbage) {
+    Collector(CommitterTerm duty, Garbage garbage) {
         this.duty = duty;
         this.garbage = garbage;
         this.pins = new PinSurvey(duty.tableId(), duty.node().peers(), duty.cluster(), duty.settings());
@@ -36,7 +36,7 @@ final class Collector implements AutoCloseable {
             duty.committer().confirmStanding();
             List<String> keys = garbage.deletable(horizon, pins.ask(horizon.version(), current.version()));
             keys.stream().gather(Gatherers.windowFixed(KEYS_PER_DELETE)).forEach(some -> {
-                duty.backgroundStore().delete(some, Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS));
+                duty.backgroundStore().delete(some, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
                 garbage.deleted(some);
                 deleted.add(some.size());
             });

@@ -48,7 +48,7 @@ final class Compactor implements AutoCloseable {
     private record Running(
             MergePolicy.Job job, String worker, long basis, CompletableFuture<?> call, CompletableFuture<?> done) {}
 
-    private final Duty duty;
+    private final CommitterTerm duty;
     private final MergePolicy policy;
     private final Loop loop;
     private volatile long debtBytes;
@@ -61,7 +61,7 @@ final class Compactor implements AutoCloseable {
     /** By manifest, the files that are not settled. */
     private Map<String, List<FileEntry>> unsettled = Map.of();
 
-    Compactor(Duty duty) {
+    Compactor(CommitterTerm duty) {
         this.duty = duty;
         this.policy = new MergePolicy(duty.settings());
         this.loop = new Loop("Compacting table " + duty.tableId());
@@ -144,7 +144,7 @@ final class Compactor implements AutoCloseable {
     private Stream<FileEntry> unsettledFiles(KnownVersion version) {
         Map<String, List<FileEntry>> last = unsettled;
         Map<String, List<FileEntry>> now = new HashMap<>();
-        Deadline deadline = Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS);
+        Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
         for (ManifestRef ref : version.root().manifests()) {
             if (!ref.shelf().settled()) {
                 now.put(
@@ -171,7 +171,7 @@ final class Compactor implements AutoCloseable {
                                 .filter(ref -> Retention.mayReachBelow(ref, floorMicros))
                                 .toList(),
                         entry -> Retention.reachesBelow(entry, time, floorMicros) && !busy.contains(entry.key()),
-                        Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS))
+                        Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS))
                 .limit(MAX_EXPIRED_FILES)
                 .toList();
         List<FileEntry> expired = old.stream()

@@ -60,7 +60,7 @@ public final class Janitor implements AutoCloseable {
             long notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
             store.forEachPage(
                     Keys.DROPPED,
-                    Duty.STORE_TIMEOUT_MILLIS,
+                    CommitterTerm.STORE_TIMEOUT_MILLIS,
                     keys -> keys.forEach(key -> tables.computeIfAbsent(
                             Keys.tableOfDropped(key),
                             id -> new Dropped(new PinSurvey(id, node.peers(), cluster, settings), notBeforeMillis))));
@@ -76,7 +76,7 @@ public final class Janitor implements AutoCloseable {
             return false;
         }
         AtomicBoolean found = new AtomicBoolean();
-        store.forEachPage(Keys.table(tableId), Duty.STORE_TIMEOUT_MILLIS, keys -> {
+        store.forEachPage(Keys.table(tableId), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
             List<String> objects = keys.stream().filter(Keys::isVersioned).toList();
             if (!objects.isEmpty()) {
                 found.set(true);
@@ -91,7 +91,7 @@ public final class Janitor implements AutoCloseable {
     }
 
     private void delete(List<String> keys) {
-        store.objects().delete(keys, Deadline.afterMillis(Duty.STORE_TIMEOUT_MILLIS));
+        store.objects().delete(keys, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
     }
 
     private boolean isLowestNode() {

@@ -31,7 +31,7 @@ final class Sweeper implements AutoCloseable {
     /** A table that has not changed is still swept once in this many intervals, for PUTs that landed very late. */
     private static final int MAX_SKIPPED = 60;
 
-    private final Duty duty;
+    private final CommitterTerm duty;
     private final Garbage garbage;
     private final LongSupplier oldestRunningBasis;
     private final Loop loop;
@@ -41,7 +41,7 @@ final class Sweeper implements AutoCloseable {
     private long sweptVersion;
     private int skipped;
 
-    Sweeper(Duty duty, Garbage garbage, LongSupplier oldestRunningBasis) {
+    Sweeper(CommitterTerm duty, Garbage garbage, LongSupplier oldestRunningBasis) {
         this.duty = duty;
         this.garbage = garbage;
         this.oldestRunningBasis = oldestRunningBasis;
@@ -87,14 +87,14 @@ final class Sweeper implements AutoCloseable {
                         version.stream(
                                         root.manifests(),
                                         _ -> true,
-                                        Deadline.afterMillis(60 * Duty.STORE_TIMEOUT_MILLIS))
+                                        Deadline.afterMillis(60 * CommitterTerm.STORE_TIMEOUT_MILLIS))
                                 .map(FileEntry::key))
                 .mapToLong(Sweeper::hash)
                 .sorted()
                 .toArray();
         Set<String> unnamed = new HashSet<>();
         new TableStore(duty.backgroundStore())
-                .forEachPage(Keys.table(duty.tableId()), Duty.STORE_TIMEOUT_MILLIS, keys -> {
+                .forEachPage(Keys.table(duty.tableId()), CommitterTerm.STORE_TIMEOUT_MILLIS, keys -> {
                     for (String key : keys) {
                         if (Arrays.binarySearch(named, hash(key)) >= 0
                                 || !Keys.isVersioned(key)

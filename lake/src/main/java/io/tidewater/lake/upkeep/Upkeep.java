@@ -9,7 +9,7 @@ public final class Upkeep implements AutoCloseable {
     private final Sweeper sweeper;
 
     /** The committer adds what its commits retire to {@code garbage}. */
-    public Upkeep(Duty duty, Garbage garbage) {
+    public Upkeep(CommitterTerm duty, Garbage garbage) {
         this.garbage = garbage;
         this.compactor = new Compactor(duty);
         this.checkpointer = new Checkpointer(duty);

@@ -6,7 +6,7 @@ import io.tidewater.log.replica.Replica;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 
-/** One partition's share of a {@link Link}. It sends from the log, so keeping up and catching up are the same thing. */
+/** One partition's share of a {@link ReplicaLink}. It sends from the log, so keeping up and catching up are the same thing. */
 final class Feed {
     /** What an item counts for in the stream, beyond the bytes that it carries. */
     private static final int ITEM_BYTES = 40;
@@ -19,7 +19,7 @@ final class Feed {
         STOPPED
     }
 
-    final Link link;
+    final ReplicaLink link;
 
     /** Whether it is in the link's queue. */
     boolean queued;
@@ -32,7 +32,7 @@ final class Feed {
     private long synced;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
-    Feed(Leadership leadership, Replica replica, Link link) {
+    Feed(Leadership leadership, Replica replica, ReplicaLink link) {
         this.leadership = leadership;
         this.replica = replica;
         this.link = link;

@@ -15,7 +15,7 @@ import java.util.TreeMap;
 final class Leaders {
     private final Local local;
     private final Partitions partitions;
-    private final Map<String, Link> links = new TreeMap<>();
+    private final Map<String, ReplicaLink> links = new TreeMap<>();
     private final Deque<Leadership> busy = new ArrayDeque<>();
     private final Set<Table> progressed = new LinkedHashSet<>();
     private final Map<PartitionId, Integer> activations = new LinkedHashMap<>();
@@ -28,8 +28,8 @@ final class Leaders {
         this.partitions = partitions;
     }
 
-    Link link(String nodeId) {
-        return links.computeIfAbsent(nodeId, _ -> new Link(local, nodeId));
+    ReplicaLink link(String nodeId) {
+        return links.computeIfAbsent(nodeId, _ -> new ReplicaLink(local, nodeId));
     }
 
     /** Keeps in touch with just these nodes. */
@@ -51,7 +51,7 @@ final class Leaders {
         markBusy(leadership);
     }
 
-    void onAck(Link link, Message.Ack ack) {
+    void onAck(ReplicaLink link, Message.Ack ack) {
         if (!link.onAck(ack)) {
             return;
         }
@@ -99,7 +99,7 @@ final class Leaders {
     }
 
     boolean isIdle() {
-        return busy.isEmpty() && links.values().stream().allMatch(Link::isIdle);
+        return busy.isEmpty() && links.values().stream().allMatch(ReplicaLink::isIdle);
     }
 
     void forgive(long millis) {
@@ -116,7 +116,7 @@ final class Leaders {
 
     /** Sends, commits and reports what the turn's events have brought about. */
     void finishTurn() {
-        links.values().forEach(Link::pump);
+        links.values().forEach(ReplicaLink::pump);
         if (seenSynced != local.wal().synced()) {
             seenSynced = local.wal().synced();
             advanceBusy();

@@ -106,7 +106,7 @@ final class Leadership {
         return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts() || !waiters.isEmpty());
     }
 
-    void addFollower(Link link) {
+    void addFollower(ReplicaLink link) {
         Feed feed = new Feed(this, replica, link);
         feeds.add(feed);
         link.add(feed);
@@ -155,7 +155,7 @@ final class Leadership {
         }
     }
 
-    void onAnswer(Link link, Item.Body answer) {
+    void onAnswer(ReplicaLink link, Item.Body answer) {
         for (Feed feed : feeds) {
             if (!feed.link.equals(link)) {
                 continue;

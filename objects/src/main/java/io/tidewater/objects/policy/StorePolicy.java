@@ -174,7 +174,7 @@ public final class StorePolicy implements AutoCloseable {
     private <T> T attempt(Request<T> request, Priority priority, Deadline callers, long timeoutMillis)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        Patience patience = new Patience(request.sentBytes(), callers, timeoutMillis);
+        AttemptTimer patience = new AttemptTimer(request.sentBytes(), callers, timeoutMillis);
         boolean read = request.mode() == Mode.READ;
         Hedging hedging = hedgingOf(request, priority);
         CompletionService<T> finished = new ExecutorCompletionService<>(executor);
@@ -237,7 +237,7 @@ public final class StorePolicy implements AutoCloseable {
             @Nullable Future<T> alreadyFinished,
             CompletionService<T> finished,
             int copies,
-            Patience patience,
+            AttemptTimer patience,
             boolean endsInOutage)
             throws InterruptedException {
         Future<T> next = alreadyFinished;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Hello;
-import io.tidewater.spi.node.SocketPeers;
+import io.tidewater.peers.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import java.security.MessageDigest;
 import java.util.List;

@@ -12,11 +12,11 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.wire.Dispatcher;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.cuts.Stages;
+import io.tidewater.peers.SocketPeers;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.service.Services;
-import io.tidewater.server.stage.Stages;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.node.SocketPeers;
 import java.util.concurrent.CompletableFuture;
 
 /** Answers {@link ClientProtocol}. Handlers run on network threads, so anything that blocks goes to a worker. */

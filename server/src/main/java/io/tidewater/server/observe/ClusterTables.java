@@ -2,8 +2,8 @@ package io.tidewater.server.observe;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.Watermarks;
-import io.tidewater.server.stage.Stages;
-import io.tidewater.server.stage.TableProgress;
+import io.tidewater.cuts.Stages;
+import io.tidewater.cuts.TableProgress;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;

@@ -1,7 +1,7 @@
 package io.tidewater.server.service;
 
-import io.tidewater.server.route.Tables;
-import io.tidewater.server.stage.Stages;
+import io.tidewater.cuts.Stages;
+import io.tidewater.cuts.route.Tables;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.sql.SqlService;

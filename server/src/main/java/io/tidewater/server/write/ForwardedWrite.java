@@ -9,7 +9,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.fanout.Codecs;
+import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
 

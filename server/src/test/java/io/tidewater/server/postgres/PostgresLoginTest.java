@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.server.auth.Keys;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.testing.LoopbackNode;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

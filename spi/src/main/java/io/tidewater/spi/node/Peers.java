@@ -2,8 +2,6 @@ package io.tidewater.spi.node;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.wire.Method;
-import io.tidewater.spi.fanout.Calls;
-import io.tidewater.spi.fanout.Fanout;
 import java.util.function.Consumer;
 
 /**

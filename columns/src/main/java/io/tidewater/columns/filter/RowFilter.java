@@ -1,0 +1,264 @@
+package io.tidewater.columns.filter;
+
+import io.tidewater.columns.rollup.Groups;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Columns;
+import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.Cut;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.log.HotBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the rows that meet some {@link ColumnFilter}s, without DuckDB, and packs their columns, or a {@link Rollup} of
+ * them, into batches. One thread uses it.
+ */
+public final class RowFilter {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final int STEP_ROWS = 2048;
+    private static final int FEW_GROUPS = 1024;
+
+    /** A set of positions. */
+    public interface Positions {
+        boolean contains(int partition, long position);
+    }
+
+    /** Those that name values come first, since they leave the fewest rows. */
+    private final List<Condition> conditions = new ArrayList<>();
+
+    private final Consumer<ColumnBatch> batches;
+    private final Values values = new Values(true);
+    private final Values positions = new Values(true);
+    private final boolean usesEveryFilter;
+    private List<Column> columns;
+    private BatchBuilder output;
+    private @Nullable Groups groups;
+    /** Whether the groups have been too many to take, at some time since the last flush. */
+    private boolean manyGroups;
+
+    private int[] selected = new int[0];
+    private @Nullable Column time;
+    private long floor;
+
+    /**
+     * @param known the columns that filters may name; a filter on another is ignored
+     * @param columns what the batches hold
+     */
+    public RowFilter(
+            List<Column> known, List<ColumnFilter> filters, List<Column> columns, Consumer<ColumnBatch> batches) {
+        for (ColumnFilter filter : filters) {
+            known.stream()
+                    .filter(column -> column.fieldId() == filter.fieldId())
+                    .findFirst()
+                    .map(column -> Condition.of(column, filter))
+                    .ifPresent(conditions::add);
+        }
+        conditions.sort(Comparator.comparing(condition -> condition.hashes().length == 0));
+        usesEveryFilter = conditions.size() == filters.size();
+        this.columns = columns;
+        this.output = new BatchBuilder(columns);
+        this.batches = batches;
+    }
+
+    /** The least value of a time column that is not below a retention floor. */
+    public static long floorOf(ColumnType time, long micros) {
+        return time.kind() == ColumnType.Kind.DATE && micros != Cut.NO_FLOOR
+                ? Math.ceilDiv(micros, TimeUnit.DAYS.toMicros(1))
+                : micros;
+    }
+
+    /** Also leaves out rows whose time is below this. Those without a time stay. */
+    public void dropBefore(Column timeColumn, long micros) {
+        time = timeColumn;
+        floor = floorOf(timeColumn.type(), micros);
+    }
+
+    /** Whether no filter has been ignored. */
+    public boolean usesEveryFilter() {
+        return usesEveryFilter;
+    }
+
+    /** Whether some filter names values of this field, and not just a range. */
+    public boolean namesValuesOf(int fieldId) {
+        return hashesOf(fieldId).length > 0;
+    }
+
+    /** Whether rows may meet the filters, given the extent of each field ID. */
+    public boolean mayMatch(IntFunction<Extent> extents) {
+        for (Condition condition : conditions) {
+            if (!condition.overlaps(extents.apply(condition.column().fieldId()))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long[] hashesOf(int fieldId) {
+        return conditions.stream()
+                .filter(condition -> condition.column().fieldId() == fieldId)
+                .map(Condition::hashes)
+                .findFirst()
+                .orElse(new long[0]);
+    }
+
+    /**
+     * Gives the rollup's partial rows instead of the rows themselves. It returns false, and changes nothing, if the rollup
+     * or one of the filters has a type that is not supported.
+     */
+    public boolean rollUp(Rollup rollup) {
+        if (!usesEveryFilter || !rollup.isSupported()) {
+            return false;
+        }
+        groups = new Groups(rollup);
+        output = new BatchBuilder(rollup.resultColumns());
+        columns = rollup.columnsRead();
+        return true;
+    }
+
+    /** Tiny batches are taken several at a time. {@code check} runs now and then, and throws to stop. */
+    public void addAll(List<HotBatch> hot, Runnable check) {
+        int rows = 0;
+        long bytes = 0;
+        for (int start = 0, end = 1; end <= hot.size(); end++) {
+            rows += hot.get(end - 1).rowCount();
+            bytes += hot.get(end - 1).batch().sizeBytes();
+            if (rows >= STEP_ROWS || bytes >= BATCH_BYTES || end == hot.size()) {
+                check.run();
+                List<HotBatch> step = hot.subList(start, end);
+                add(rows, (fieldId, into) -> into.addAll(fieldId, step), null);
+                start = end;
+                rows = 0;
+                bytes = 0;
+            }
+        }
+    }
+
+    /** Every column is taken from the batch by its field ID, those of a position too. */
+    public void add(ColumnBatch batch) {
+        add(batch.rowCount(), (fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), null);
+    }
+
+    /**
+     * Takes the rollup of exactly the rows that were added since the last call or flush, which is then not passed on. If
+     * its groups are many it takes nothing, and neither do later calls until a flush.
+     */
+    public Optional<List<ColumnBatch>> takeFewGroups() {
+        if (groups == null || manyGroups || groups.size() > FEW_GROUPS) {
+            manyGroups = true;
+            return Optional.empty();
+        }
+        groups.drainTo(output, () -> {});
+        return Optional.of(output.rowCount() == 0 ? List.of() : List.of(output.build()));
+    }
+
+    /** Passes on the rows that are still held. */
+    public void flush() {
+        manyGroups = false;
+        if (groups != null) {
+            groups.drainTo(output, this::sendIfFull);
+        }
+        if (output.rowCount() > 0) {
+            batches.accept(output.build());
+        }
+    }
+
+    /** The fields that it loads, with those of a position if it is to test positions. */
+    public List<Integer> fieldsRead(boolean byPosition) {
+        List<Column> read = new ArrayList<>(columns);
+        conditions.forEach(condition -> read.add(condition.column()));
+        if (time != null) {
+            read.add(time);
+        }
+        if (byPosition) {
+            read.addAll(List.of(Column.PARTITION, Column.POSITION));
+        }
+        return read.stream().map(Column::fieldId).distinct().toList();
+    }
+
+    /**
+     * Keeps those of {@code rows[0..count)} that meet the filters, and returns how many they are. Every column is taken from
+     * the batch by its field ID, those of a position too.
+     */
+    public int narrow(ColumnBatch batch, int[] rows, int count) {
+        return narrow(
+                Columns.of((fieldId, into) -> into.add(fieldId, batch, 0, batch.rowCount()), values), rows, count);
+    }
+
+    /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
+    public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
+        if (selected.length < rowCount) {
+            selected = new int[rowCount];
+        }
+        for (int row = 0; row < rowCount; row++) {
+            selected[row] = row;
+        }
+        Columns<E> source = Columns.of(rows, values);
+        int count = narrow(source, selected, rowCount);
+        if (count > 0 && time != null) {
+            source.load(time);
+            count = keep(count, row -> values.nulls[row] || values.words[row] >= floor);
+        }
+        if (count > 0 && only != null) {
+            source.load(Column.PARTITION);
+            Columns.of(rows, positions).load(Column.POSITION);
+            count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
+        }
+        if (count > 0) {
+            take(source, count);
+        }
+    }
+
+    private <E extends Exception> void take(Columns<E> source, int count) throws E {
+        if (groups == null) {
+            for (int index = 0; index < columns.size(); index++) {
+                source.load(columns.get(index)).copyTo(output.column(index), selected, count);
+            }
+            sendIfFull();
+        } else {
+            groups.add(source, selected, count);
+            if (groups.isFull()) {
+                flush();
+                manyGroups = true;
+            }
+        }
+    }
+
+    private void sendIfFull() {
+        if (output.sizeBytes() >= BATCH_BYTES) {
+            batches.accept(output.build());
+        }
+    }
+
+    /** The same for any rows. */
+    public <E extends Exception> int narrow(Columns<E> source, int[] rows, int count) throws E {
+        int left = count;
+        for (int index = 0; left > 0 && index < conditions.size(); index++) {
+            Condition condition = conditions.get(index);
+            left = condition.narrow(source.load(condition.column()), rows, left);
+        }
+        return left;
+    }
+
+    private int keep(int count, IntPredicate wanted) {
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            if (wanted.test(selected[index])) {
+                selected[kept++] = selected[index];
+            }
+        }
+        return kept;
+    }
+}

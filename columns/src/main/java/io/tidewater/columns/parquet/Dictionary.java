@@ -1,0 +1,116 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.Values;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/** Numbers the distinct values of a column chunk, page by page, if they are few. It keeps its arrays for the next chunk. */
+final class Dictionary {
+    /** The table then stays in a core's own cache, and a lookup reads a small dictionary page. */
+    static final int MAX_ENTRIES = 1 << 14;
+
+    private static final int SLOT_BITS = 16;
+    private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
+    private static final int MAX_VALUE_BYTES = 256;
+    private static final int MAX_BYTES = 256 << 10;
+
+    /** An entry's number plus one, or 0. */
+    private final char[] slots = new char[1 << SLOT_BITS];
+
+    final long[] entries = new long[MAX_ENTRIES];
+    int size;
+
+    /** The entry of each value that has been added. */
+    private char[] numbers = new char[0];
+
+    int valueCount;
+    private int maxSize;
+    private int entryBytes;
+
+    /** Starts on a chunk of this many rows. */
+    void reset(int rows) {
+        Arrays.fill(slots, (char) 0);
+        numbers = numbers.length < rows ? new char[rows] : numbers;
+        maxSize = Math.min(MAX_ENTRIES, rows / 4);
+        size = 0;
+        valueCount = 0;
+        entryBytes = 0;
+    }
+
+    /** Adds {@code words[0..count)}, or gives up. */
+    boolean add(Values column, long[] words, int count) {
+        boolean fits = Values.isBinary(column.type) ? addSpans(column, words, count) : addWords(words, count);
+        valueCount += count;
+        return fits;
+    }
+
+    /** Gives the entries' numbers for {@code count} values, from this one on. */
+    void numbersOf(int first, int count, long[] into) {
+        for (int index = 0; index < count; index++) {
+            into[index] = numbers[first + index];
+        }
+    }
+
+    /** The bounds of those values. Comparing strings is dear, so each entry is compared once. */
+    Extent extentOf(Values column, int first, int count) {
+        if (count == 0 || !Values.isBinary(column.type)) {
+            return count == 0 ? Extent.Special.EMPTY : Extent.Special.UNKNOWN;
+        }
+        BitSet isUsed = new BitSet(size);
+        for (int index = first; index < first + count; index++) {
+            isUsed.set(numbers[index]);
+        }
+        long[] used = isUsed.stream().mapToLong(entry -> entries[entry]).toArray();
+        return Extent.of(column, used, 0, used.length);
+    }
+
+    private boolean addWords(long[] words, int count) {
+        for (int index = 0; index < count; index++) {
+            long word = words[index];
+            int slot = slotOf(word);
+            while (slots[slot] != 0 && entries[slots[slot] - 1] != word) {
+                slot = (slot + 1) & SLOT_MASK;
+            }
+            if (slots[slot] == 0 && !insert(slot, word)) {
+                return false;
+            }
+            numbers[valueCount + index] = (char) (slots[slot] - 1);
+        }
+        return true;
+    }
+
+    private boolean addSpans(Values column, long[] words, int count) {
+        for (int index = 0; index < count; index++) {
+            long span = words[index];
+            if (Values.lengthOf(span) > MAX_VALUE_BYTES) {
+                return false;
+            }
+            int slot = slotOf(column.hashOf(span));
+            while (slots[slot] != 0 && !column.areEqual(entries[slots[slot] - 1], span)) {
+                slot = (slot + 1) & SLOT_MASK;
+            }
+            if (slots[slot] == 0) {
+                entryBytes += Values.lengthOf(span);
+                if (entryBytes > MAX_BYTES || !insert(slot, span)) {
+                    return false;
+                }
+            }
+            numbers[valueCount + index] = (char) (slots[slot] - 1);
+        }
+        return true;
+    }
+
+    private boolean insert(int slot, long word) {
+        if (size == maxSize) {
+            return false;
+        }
+        entries[size++] = word;
+        slots[slot] = (char) size;
+        return true;
+    }
+
+    private static int slotOf(long word) {
+        return (int) (((word ^ word >>> 29) * Values.GOLDEN_RATIO) >>> (64 - SLOT_BITS));
+    }
+}

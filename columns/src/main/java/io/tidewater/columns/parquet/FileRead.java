@@ -1,0 +1,94 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.spi.objects.FileCache.Piece;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the pages of one file that may hold rows which a {@link RowFilter} wants, and no others. */
+public final class FileRead {
+    /** Pages are decoded this many at a time, which keeps the arrays small. */
+    private static final int MAX_RUN_PAGES = 8;
+
+    private final FileSource file;
+    private final List<PageRun> runs;
+    private final RowFilter filter;
+    private final RowFilter.@Nullable Positions only;
+
+    /**
+     * Finds the pages and fetches them. This only reads the filter, so many files can be prepared at once.
+     *
+     * @param only the positions to read, or null for all
+     */
+    public FileRead(FileSource file, Footer footer, RowFilter filter, RowFilter.@Nullable Positions only)
+            throws IOException {
+        this.file = file;
+        this.filter = filter;
+        this.only = only;
+        List<Footer.Group> groups = footer.groups.stream()
+                .filter(group -> footer.mayMatch(
+                        filter, column -> group.chunks.get(column).extent()))
+                .toList();
+        List<Piece> indexes = groups.stream()
+                .filter(group -> group.pages == null)
+                .map(Footer.Group::indexBytes)
+                .toList();
+        if (!indexes.isEmpty()) {
+            file.fetch(indexes);
+        }
+        List<PageRun> pages = new ArrayList<>();
+        for (Footer.Group group : groups) {
+            addPages(new PageRun(file, footer, group, footer.pagesOf(group, file), 0, 0), pages);
+        }
+        runs = PageRun.joined(pages);
+        List<Piece> pieces = piecesOf(footer);
+        if (!pieces.isEmpty()) {
+            file.fetch(pieces);
+        }
+    }
+
+    /** The rows in the pages that were found. */
+    public long rowCount() {
+        return runs.stream().mapToLong(PageRun::rowCount).sum();
+    }
+
+    /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
+    public void run(Runnable check) throws IOException {
+        try (PageDecoder decoder = PageDecoder.take()) {
+            for (PageRun whole : runs) {
+                for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
+                    check.run();
+                    PageRun run = whole.withPages(from, Math.min(whole.to(), from + MAX_RUN_PAGES));
+                    filter.add(run.rowCount(), (fieldId, into) -> decoder.read(run, fieldId, into), only);
+                }
+            }
+        } finally {
+            file.release();
+        }
+    }
+
+    private void addPages(PageRun group, List<PageRun> found) {
+        for (int page = 0; page < group.pages().count(); page++) {
+            int number = page;
+            if (group.footer().mayMatch(filter, column -> group.extentOf(column, number))) {
+                found.add(group.withPages(page, page + 1));
+            }
+        }
+    }
+
+    private List<Piece> piecesOf(Footer footer) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int fieldId : runs.isEmpty() ? List.<Integer>of() : filter.fieldsRead(only != null)) {
+            int column = footer.indexOf(fieldId);
+            for (PageRun run : column < 0 ? List.<PageRun>of() : runs) {
+                pieces.add(run.dataOf(column));
+                if (run.dictionaryOf(column).length() > 0) {
+                    pieces.add(run.dictionaryOf(column));
+                }
+            }
+        }
+        return pieces;
+    }
+}

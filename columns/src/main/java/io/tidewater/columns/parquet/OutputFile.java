@@ -1,0 +1,228 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
+import io.tidewater.columns.parquet.ChunkEncoder.Page;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Extent;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.ParquetFiles;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.BoundaryOrder;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnIndex;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.OffsetIndex;
+import org.apache.parquet.format.PageLocation;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.TypeDefinedOrder;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** A Parquet file being written: row groups, then their page indexes, then the footer. It is open only during a call. */
+final class OutputFile {
+    /** Names a column that the table no longer has, before its field ID. */
+    static final String DROPPED_PREFIX = "_tidewater_dropped_";
+
+    private static final int MIN_PAGE_SPANS = 4;
+
+    private final Path path;
+    private final List<Column> columns;
+    private final Set<Integer> indexedFields;
+    private final List<RowGroup> groups = new ArrayList<>();
+    private final Bytes indexes = new Bytes();
+    private final Bytes checksums = new Bytes();
+    private final Extent[] extents;
+    private final long[] nullCounts;
+    private long sizeBytes;
+    private long rowCount;
+
+    /** @param indexedFields those whose pages always get bounds */
+    OutputFile(Path path, List<Column> columns, Set<Integer> indexedFields) throws IOException {
+        this.path = path;
+        this.columns = columns;
+        this.indexedFields = indexedFields;
+        extents = new Extent[columns.size()];
+        Arrays.fill(extents, Extent.Special.EMPTY);
+        nullCounts = new long[columns.size()];
+        Bytes magic = new Bytes();
+        magic.writeInt(Footer.MAGIC);
+        Files.write(path, Arrays.copyOf(magic.array, magic.at));
+        sizeBytes = magic.at;
+    }
+
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** {@code encoded} holds the chunks. */
+    void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded, boolean synced) throws IOException {
+        int indexStart = indexes.at;
+        RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
+        try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
+            OutputStream out = Channels.newOutputStream(file);
+            for (int index = 0; index < columns.size(); index++) {
+                Chunk chunk = chunks.get(index);
+                group.addToColumns(describe(columns.get(index), chunk, rows));
+                group.setTotal_byte_size(group.getTotal_byte_size() + chunk.uncompressedBytes());
+                extents[index] = extents[index].union(chunk.extent());
+                nullCounts[index] += chunk.nullCount();
+                checksums.writeInt(Bytes.checksum(encoded, chunk.start(), chunk.length()));
+                out.write(encoded, chunk.start(), chunk.length());
+                sizeBytes += chunk.length();
+            }
+            if (synced) {
+                file.force(false);
+            }
+        }
+        groups.add(group.setTotal_compressed_size(sizeBytes - group.getFile_offset()));
+        checksums.writeInt(Bytes.checksum(indexes.array, indexStart, indexes.at - indexStart));
+        rowCount += rows;
+    }
+
+    ParquetFiles.Written finish(@Nullable Integer day) throws IOException {
+        groups.stream().flatMap(group -> group.getColumns().stream()).forEach(chunk -> {
+            chunk.setOffset_index_offset(chunk.getOffset_index_offset() + sizeBytes);
+            if (chunk.isSetColumn_index_offset()) {
+                chunk.setColumn_index_offset(chunk.getColumn_index_offset() + sizeBytes);
+            }
+        });
+        List<SchemaElement> schema = new ArrayList<>();
+        schema.add(new SchemaElement("table").setNum_children(columns.size()));
+        columns.forEach(column -> schema.add(Storage.elementOf(column)));
+        String listed = Base64.getEncoder().encodeToString(Arrays.copyOf(checksums.array, checksums.at));
+        indexes.writeInt(0);
+        int footerStart = indexes.at;
+        Util.writeFileMetaData(
+                new FileMetaData(2, schema, rowCount, groups)
+                        .setCreated_by(Footer.WRITER)
+                        .setKey_value_metadata(List.of(new KeyValue(Footer.CHECKSUMS_KEY).setValue(listed)))
+                        .setColumn_orders(
+                                Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder()))),
+                indexes);
+        Bytes.INT.set(
+                indexes.array, footerStart - 4, Bytes.checksum(indexes.array, footerStart, indexes.at - footerStart));
+        indexes.writeInt(indexes.at - footerStart);
+        indexes.writeInt(Footer.MAGIC);
+        try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
+            out.write(indexes.array, 0, indexes.at);
+        }
+        List<ColumnBounds> bounds = IntStream.range(0, columns.size())
+                .filter(index -> !columns.get(index).name().startsWith(DROPPED_PREFIX))
+                .mapToObj(index -> new ColumnBounds(
+                        columns.get(index).fieldId(),
+                        nullCounts[index],
+                        icebergBound(index, false),
+                        icebergBound(index, true)))
+                .toList();
+        return new ParquetFiles.Written(path, sizeBytes + indexes.at, rowCount, bounds, day);
+    }
+
+    /** The index offsets that this sets count from the first index, until {@link #finish} knows where that lies. */
+    private ColumnChunk describe(Column column, Chunk chunk, int rows) throws IOException {
+        Extent extent = chunk.extent();
+        ColumnMetaData metadata = new ColumnMetaData(
+                        Storage.physical(column.type()),
+                        chunk.encoding() == Encoding.RLE_DICTIONARY
+                                ? List.of(Encoding.RLE, Encoding.PLAIN, chunk.encoding())
+                                : List.of(Encoding.RLE, chunk.encoding()),
+                        List.of(column.name()),
+                        chunk.codec(),
+                        rows,
+                        chunk.uncompressedBytes(),
+                        chunk.length(),
+                        sizeBytes + chunk.pages().getFirst().offset())
+                .setStatistics(new Statistics()
+                        .setNull_count(chunk.nullCount())
+                        .setMin_value(Storage.boundOf(extent, column.type(), false))
+                        .setMax_value(Storage.boundOf(extent, column.type(), true)));
+        if (extent instanceof Extent.Strings) {
+            metadata.getStatistics().setIs_min_value_exact(false).setIs_max_value_exact(false);
+        }
+        if (chunk.encoding() == Encoding.RLE_DICTIONARY) {
+            metadata.setDictionary_page_offset(sizeBytes);
+        }
+        ColumnChunk described = new ColumnChunk(0).setMeta_data(metadata).setOffset_index_offset(indexes.at);
+        Util.writeOffsetIndex(offsetIndex(chunk), indexes);
+        described.setOffset_index_length(indexes.at - (int) described.getOffset_index_offset());
+        if ((indexedFields.contains(column.fieldId()) || isClustered(chunk))
+                && !extent.equals(Extent.Special.UNKNOWN)) {
+            described.setColumn_index_offset(indexes.at);
+            Util.writeColumnIndex(columnIndex(column.type(), chunk), indexes);
+            described.setColumn_index_length(indexes.at - (int) described.getColumn_index_offset());
+        }
+        return described;
+    }
+
+    /** Whether a page's numbers span little of the chunk's on average, as when a column follows the key. */
+    private static boolean isClustered(Chunk chunk) {
+        return spanOf(chunk.extent())
+                > MIN_PAGE_SPANS
+                        * chunk.pages().stream()
+                                .mapToDouble(page -> spanOf(page.extent()))
+                                .average()
+                                .orElseThrow();
+    }
+
+    private static double spanOf(Extent extent) {
+        return extent instanceof Extent.Numbers(long lower, long upper) ? (double) upper - (double) lower : 0;
+    }
+
+    private OffsetIndex offsetIndex(Chunk chunk) {
+        List<Page> pages = chunk.pages();
+        OffsetIndex index = new OffsetIndex();
+        for (int number = 0; number < pages.size(); number++) {
+            Page page = pages.get(number);
+            int end = number + 1 < pages.size() ? pages.get(number + 1).offset() : chunk.length();
+            index.addToPage_locations(
+                    new PageLocation(sizeBytes + page.offset(), end - page.offset(), page.firstRow()));
+        }
+        return index;
+    }
+
+    private static ColumnIndex columnIndex(ColumnType type, Chunk chunk) {
+        ColumnIndex index = new ColumnIndex().setBoundary_order(BoundaryOrder.UNORDERED);
+        for (Page page : chunk.pages()) {
+            index.addToNull_pages(page.extent().equals(Extent.Special.EMPTY));
+            index.addToNull_counts(page.nullCount());
+            index.addToMin_values(orEmpty(Storage.boundOf(page.extent(), type, false)));
+            index.addToMax_values(orEmpty(Storage.boundOf(page.extent(), type, true)));
+        }
+        return index;
+    }
+
+    private static ByteBuffer orEmpty(byte @Nullable [] bytes) {
+        return ByteBuffer.wrap(bytes == null ? new byte[0] : bytes);
+    }
+
+    /** Iceberg's form differs from Parquet's for decimals, and its readers disagree on the order of UUIDs. */
+    private byte @Nullable [] icebergBound(int index, boolean upper) {
+        ColumnType type = columns.get(index).type();
+        if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof Extent.Numbers numbers) {
+            return BigInteger.valueOf(upper ? numbers.upper() : numbers.lower()).toByteArray();
+        }
+        return type.kind() == ColumnType.Kind.UUID ? null : Storage.boundOf(extents[index], type, upper);
+    }
+}

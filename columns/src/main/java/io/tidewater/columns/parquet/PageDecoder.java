@@ -1,0 +1,176 @@
+package io.tidewater.columns.parquet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.schema.Column;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the pages that {@link ChunkEncoder} writes, and checks each one's CRC. It keeps its buffers for the next. */
+final class PageDecoder implements AutoCloseable {
+    private static final int MAX_IDLE_BYTES = 1 << 20;
+
+    /** Making zstd's context costs more than a lookup's pages do. */
+    private static final Queue<PageDecoder> IDLE = new ArrayBlockingQueue<>(8);
+
+    private final Bytes stored = new Bytes();
+    private final Bytes inflated = new Bytes();
+    private @Nullable ZstdDecompressCtx zstd;
+    private long[] dictionary = new long[0];
+
+    private PageDecoder() {}
+
+    /** One for the caller alone, until it is closed. */
+    static PageDecoder take() {
+        PageDecoder idle = IDLE.poll();
+        return idle == null ? new PageDecoder() : idle;
+    }
+
+    /** Adds the field's values in these pages. A field that the file lacks is null. */
+    void read(PageRun run, int fieldId, Values out) throws IOException {
+        read(run, fieldId, out, () -> {});
+    }
+
+    /** {@code afterPage} may take the values that have been added, but must leave their heap. */
+    void read(PageRun run, int fieldId, Values out, Runnable afterPage) throws IOException {
+        int index = run.footer().indexOf(fieldId);
+        if (index < 0) {
+            out.addNulls(run.rowCount());
+            return;
+        }
+        Column column = run.footer().columns.get(index);
+        Footer.Chunk chunk = run.group().chunks.get(index);
+        boolean compressed = chunk.compressed();
+        if (run.dictionaryOf(index).length() > 0) {
+            run.file().read(run.dictionaryOf(index), stored);
+            PageHeader header = readHeader();
+            verify(header.isSetDictionary_page_header());
+            int count = header.getDictionary_page_header().getNum_values();
+            verify(count >= 0 && count <= Dictionary.MAX_ENTRIES);
+            dictionary = dictionary.length < count ? new long[count] : dictionary;
+            Bytes entries = body(header, compressed);
+            int end = entries.at + header.getUncompressed_page_size();
+            Plain.read(entries, column.type(), out.heap, dictionary, 0, count);
+            verify(entries.at == end);
+        }
+        run.file().read(run.dataOf(index), stored);
+        for (int page = run.from(); page < run.to(); page++) {
+            PageHeader header = readHeader();
+            int next = stored.at + header.getCompressed_page_size();
+            // No checksum covers a page's header, so what it says is checked against what is known.
+            DataPageHeader data = header.getData_page_header();
+            verify(data != null
+                    && data.getNum_values() == run.pages().rows(page)
+                    && data.getEncoding() == chunk.encoding());
+            int first = out.size;
+            decode(body(header, compressed), header.getData_page_header(), column, out);
+            out.convert(column.type(), first);
+            stored.at = next;
+            afterPage.run();
+        }
+    }
+
+    @Override
+    public void close() {
+        boolean isKept = stored.array.length + inflated.array.length <= MAX_IDLE_BYTES && IDLE.offer(this);
+        if (!isKept && zstd != null) {
+            zstd.close();
+        }
+    }
+
+    static void verify(boolean intact) throws IOException {
+        if (!intact) {
+            throw new IOException("The file is damaged: a checksum or a page's header does not match");
+        }
+    }
+
+    private PageHeader readHeader() throws IOException {
+        ByteArrayInputStream in = new ByteArrayInputStream(stored.array, stored.at, stored.array.length - stored.at);
+        try {
+            PageHeader header = Util.readPageHeader(in);
+            stored.at = stored.array.length - in.available();
+            return header;
+        } catch (RuntimeException e) {
+            throw new IOException("A page's header is damaged", e);
+        }
+    }
+
+    private Bytes body(PageHeader header, boolean compressed) throws IOException {
+        verify(header.getCrc() == Bytes.checksum(stored.array, stored.at, header.getCompressed_page_size()));
+        if (!compressed) {
+            return stored;
+        }
+        if (zstd == null) {
+            zstd = new ZstdDecompressCtx();
+        }
+        int length = header.getUncompressed_page_size();
+        verify(length == Zstd.getFrameContentSize(stored.array, stored.at, header.getCompressed_page_size()));
+        inflated.at = 0;
+        inflated.reserve(length);
+        zstd.decompressByteArray(inflated.array, 0, length, stored.array, stored.at, header.getCompressed_page_size());
+        return inflated;
+    }
+
+    private void decode(Bytes in, DataPageHeader header, Column column, Values out) {
+        int rows = header.getNum_values();
+        int first = out.grow(rows);
+        int count = rows;
+        int levels = 0;
+        if (column.nullable()) {
+            int length = in.readInt();
+            int end = in.at + length;
+            if ((in.readVarint() & 1) == 1) {
+                levels = in.at;
+                count = 0;
+                for (int at = levels; at < end; at++) {
+                    count += Integer.bitCount(in.array[at] & 0xFF);
+                }
+            }
+            in.at = end;
+        }
+        long[] words = out.words;
+        switch (header.getEncoding()) {
+            case DELTA_BINARY_PACKED ->
+                Packing.readDeltas(in, Storage.physical(column.type()) == Type.INT32, words, first);
+            case RLE_DICTIONARY -> {
+                Packing.readRun(in, in.array[in.at++], words, first, first + count);
+                for (int row = first; row < first + count; row++) {
+                    words[row] = dictionary[(int) words[row]];
+                }
+            }
+            default -> Plain.read(in, column.type(), out.heap, words, first, first + count);
+        }
+        if (count < rows) {
+            spread(in.array, levels, first, count, out);
+        }
+    }
+
+    /** Moves the values apart, from the last one back, to make room for the nulls. */
+    private static void spread(byte[] bytes, int levels, int first, int count, Values out) {
+        out.hasNulls = true;
+        long[] words = out.words;
+        // Each run of values moves at once. Nulls are found a word of levels at a time.
+        int end = out.size - first;
+        for (int left = count, start = (end - 1) & -64; end > left; start -= 64) {
+            long nulls =
+                    ~(long) Bytes.LONG.get(bytes, levels + (start >>> 3)) & -1L >>> (64 - Math.min(64, end - start));
+            for (; nulls != 0; nulls &= ~Long.highestOneBit(nulls)) {
+                int row = start + 63 - Long.numberOfLeadingZeros(nulls);
+                left -= end - row - 1;
+                System.arraycopy(words, first + left, words, first + row + 1, end - row - 1);
+                words[first + row] = 0;
+                out.nulls[first + row] = true;
+                end = row;
+            }
+        }
+    }
+}

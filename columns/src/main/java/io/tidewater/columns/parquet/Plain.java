@@ -1,0 +1,75 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.schema.ColumnType;
+import java.util.Arrays;
+
+/** Parquet's PLAIN encoding, to and from the words of {@link Values}. */
+final class Plain {
+    private Plain() {}
+
+    static void write(Values column, long[] words, int from, int to, Bytes out) {
+        switch (Storage.physical(column.type)) {
+            case BOOLEAN -> Packing.pack(words, from, to - from, 0, 1, out);
+            case INT32, FLOAT -> {
+                out.reserve(4 * (to - from));
+                for (int index = from; index < to; index++) {
+                    Bytes.INT.set(out.array, out.at + 4 * (index - from), (int) words[index]);
+                }
+                out.at += 4 * (to - from);
+            }
+            case INT64, DOUBLE -> Packing.pack(words, from, to - from, 0, 64, out);
+            case BYTE_ARRAY -> {
+                for (int index = from; index < to; index++) {
+                    out.writeInt(Values.lengthOf(words[index]));
+                    out.write(column.heap.array, Values.offsetOf(words[index]), Values.lengthOf(words[index]));
+                }
+            }
+            default -> {
+                int length = Storage.fixedBytes(column.type);
+                for (int index = from; index < to; index++) {
+                    out.write(column.heap.array, Values.offsetOf(words[index]) + 16 - length, length);
+                }
+            }
+        }
+    }
+
+    /** Reads values stored as {@code type}. Those of more than 8 bytes go to the heap. */
+    static void read(Bytes in, ColumnType type, Bytes heap, long[] words, int from, int to) {
+        switch (Storage.physical(type)) {
+            case BOOLEAN -> Packing.unpack(in, 1, words, from, to);
+            case INT32, FLOAT -> {
+                for (int index = from; index < to; index++) {
+                    words[index] = (int) Bytes.INT.get(in.array, in.at + 4 * (index - from));
+                }
+                in.at += 4 * (to - from);
+            }
+            case INT64, DOUBLE -> {
+                for (int index = from; index < to; index++) {
+                    words[index] = (long) Bytes.LONG.get(in.array, in.at + 8 * (index - from));
+                }
+                in.at += 8 * (to - from);
+            }
+            case BYTE_ARRAY -> {
+                int start = in.at;
+                for (int index = from; index < to; index++) {
+                    int length = in.readInt();
+                    words[index] = Values.span(heap.at + in.at - start, length);
+                    in.at += length;
+                }
+                heap.write(in.array, start, in.at - start);
+            }
+            default -> {
+                int length = Storage.fixedBytes(type);
+                for (int index = from; index < to; index++, in.at += length) {
+                    words[index] = Values.span(heap.at, 16);
+                    heap.reserve(16);
+                    Arrays.fill(heap.array, heap.at, heap.at + 16 - length, (byte) (in.array[in.at] >> 7));
+                    heap.at += 16 - length;
+                    heap.write(in.array, in.at, length);
+                }
+            }
+        }
+    }
+}

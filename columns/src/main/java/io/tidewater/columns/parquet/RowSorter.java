@@ -1,0 +1,130 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+
+/** A stable radix sort of row numbers by one column. It keeps its arrays for the next use. */
+final class RowSorter {
+    private static final int MAX_RADIX_BITS = 11;
+    private static final int MIN_RADIX_ROWS = 48;
+    /** Bytes are sorted this many at a time, with their count in the eighth. */
+    private static final int DIGIT_BYTES = 7;
+    /** Longer keys than this, with so long a prefix in common, stay in their order. */
+    private static final int MAX_SORTED_BYTES = 1024;
+
+    /** A key's leading bits above its row number. */
+    private long[] packed = new long[0];
+
+    private long[] spare = new long[0];
+
+    /** Fills {@code order} with the rows of {@code keys}, least key first. */
+    void sort(Values keys, int[] order) {
+        for (int row = 0; row < keys.size; row++) {
+            order[row] = row;
+        }
+        regroup(keys, order);
+    }
+
+    /** Sorts an order by other keys. Rows with equal keys keep their order. */
+    void regroup(Values keys, int[] order) {
+        if (packed.length < keys.size) {
+            packed = new long[order.length];
+            spare = new long[order.length];
+        }
+        sort(keys, order, 0, keys.size, 0);
+    }
+
+    private void sort(Values keys, int[] order, int from, int to, int skippedBytes) {
+        boolean binary = Values.isBinary(keys.type);
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int index = from; index < to; index++) {
+            long word = keys.words[order[index]];
+            long digit = binary ? digitOf(keys, word, skippedBytes) : word;
+            packed[index] = digit;
+            least = Math.min(least, digit);
+            greatest = Math.max(greatest, digit);
+        }
+        if (least >= greatest) {
+            if (binary && (least & 0xFF) > DIGIT_BYTES && skippedBytes < MAX_SORTED_BYTES) {
+                sort(keys, order, from, to, skippedBytes + DIGIT_BYTES);
+            }
+            return;
+        }
+        int rowBits = Packing.bitsOf(keys.size);
+        int keyBits = Packing.bitsOf(greatest - least);
+        int droppedBits = Math.max(0, keyBits + rowBits - 63);
+        for (int index = from; index < to; index++) {
+            packed[index] = (packed[index] - least) >>> droppedBits << rowBits | order[index];
+        }
+        long[] sorted = sortPacked(from, to, rowBits, keyBits - droppedBits);
+        long rowMask = (1L << rowBits) - 1;
+        for (int index = from; index < to; index++) {
+            order[index] = (int) (sorted[index] & rowMask);
+        }
+        for (int start = from, end; (binary || droppedBits > 0) && start < to; start = end) {
+            end = start + 1;
+            while (end < to && (sorted[end] ^ sorted[start]) >>> rowBits == 0) {
+                end++;
+            }
+            if (end - start > 1) {
+                sort(keys, order, start, end, skippedBytes);
+            }
+        }
+    }
+
+    /** Returns whichever array ends up holding the sorted part. */
+    private long[] sortPacked(int from, int to, int rowBits, int keyBits) {
+        if (to - from < MIN_RADIX_ROWS) {
+            insertionSort(from, to, rowBits);
+            return packed;
+        }
+        int maxRadixBits = Math.min(MAX_RADIX_BITS, Packing.bitsOf(to - from));
+        int radixBits = Math.ceilDiv(keyBits, Math.ceilDiv(keyBits, maxRadixBits));
+        long[] source = packed;
+        long[] target = spare;
+        for (int shift = rowBits; shift < rowBits + keyBits; shift += radixBits) {
+            scatter(source, target, from, to, shift, (1 << radixBits) - 1);
+            long[] filled = target;
+            target = source;
+            source = filled;
+        }
+        return source;
+    }
+
+    private void insertionSort(int from, int to, int rowBits) {
+        for (int next = from + 1; next < to; next++) {
+            long moved = packed[next];
+            int index = next;
+            for (; index > from && packed[index - 1] >>> rowBits > moved >>> rowBits; index--) {
+                packed[index] = packed[index - 1];
+            }
+            packed[index] = moved;
+        }
+    }
+
+    private static void scatter(long[] source, long[] target, int from, int to, int shift, int mask) {
+        int[] next = new int[mask + 1];
+        for (int index = from; index < to; index++) {
+            next[(int) (source[index] >>> shift) & mask]++;
+        }
+        for (int digit = 0, start = from; digit <= mask; digit++) {
+            int count = next[digit];
+            next[digit] = start;
+            start += count;
+        }
+        for (int index = from; index < to; index++) {
+            target[next[(int) (source[index] >>> shift) & mask]++] = source[index];
+        }
+    }
+
+    private static long digitOf(Values keys, long span, int skippedBytes) {
+        int left = Math.clamp(Values.lengthOf(span) - skippedBytes, 0, DIGIT_BYTES + 1);
+        if (left == 0) {
+            return Long.MIN_VALUE;
+        }
+        long bytes = (long) Bytes.BIG_LONG.get(keys.heap.array, Values.offsetOf(span) + skippedBytes);
+        long mask = -1L << (8 * (8 - Math.min(left, DIGIT_BYTES)));
+        return ((bytes & mask) | left) ^ Long.MIN_VALUE;
+    }
+}

@@ -1,0 +1,162 @@
+package io.tidewater.columns.rollup;
+
+import io.tidewater.columns.vector.Columns;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.log.HotBatch;
+import java.lang.ref.SoftReference;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Rollup} on rows that are all at hand, and gives each group once and in order, or declines. Any thread may call. */
+public final class SortedRollup {
+    static final int MAX_ROWS = 1 << 21;
+    private static final int FEW_ROWS = 2_048;
+
+    /**
+     * The key that groups are ordered by first, in windows, and last. Only this key may have a step.
+     *
+     * @param key its index
+     * @param bits a window holds 2 to this power of its steps
+     */
+    public record Window(int key, int bits) {}
+
+    private final Rollup rollup;
+    private final List<Column> resultColumns;
+    private final @Nullable Window window;
+
+    /**
+     * A step's arrays are large enough that the collector would give each a region of its own. Reads have few rows and come
+     * between steps, so they leave these alone.
+     */
+    private final AtomicReference<@Nullable SoftReference<Run>> idle = new AtomicReference<>();
+
+    /** @param resultColumns of the keys' and the measures' types */
+    public SortedRollup(Rollup rollup, List<Column> resultColumns, @Nullable Window window) {
+        this.rollup = rollup;
+        this.resultColumns = resultColumns;
+        this.window = window;
+    }
+
+    /** Sums take any number, and extremes any value of 4 or 8 bytes. */
+    public static boolean supports(Rollup.Measure measure) {
+        ColumnType type = measure.column().type();
+        return switch (measure.function()) {
+            case COUNT -> true;
+            case SUM_OF_COUNTS -> type.equals(ColumnType.BIGINT);
+            case SUM ->
+                measure.isFloating()
+                        || type.equals(ColumnType.INTEGER)
+                        || type.equals(ColumnType.BIGINT)
+                        || type.kind() == ColumnType.Kind.DECIMAL;
+            case MIN, MAX -> type.widthBytes() == 4 || type.widthBytes() == 8;
+        };
+    }
+
+    /** Returns false, having given no rows, if the values are too many, too large or too far apart. */
+    public boolean run(List<HotBatch> batches, Consumer<ColumnBatch> result) {
+        long rowCount = batches.stream().mapToLong(HotBatch::rowCount).sum();
+        return run((fieldId, into) -> into.addAll(fieldId, batches), rowCount, result);
+    }
+
+    /** The same for batches that hold these columns in this order, whatever their field IDs. */
+    public boolean run(List<Column> columns, List<ColumnBatch> batches, Consumer<ColumnBatch> result) {
+        List<Integer> fieldIds = columns.stream().map(Column::fieldId).toList();
+        return run(
+                (fieldId, into) -> batches.forEach(
+                        batch -> into.add(batch.column(fieldIds.indexOf(fieldId)), 0, batch.rowCount())),
+                batches.stream().mapToLong(ColumnBatch::rowCount).sum(),
+                result);
+    }
+
+    private boolean run(Columns.Loader<RuntimeException> rows, long rowCount, Consumer<ColumnBatch> result) {
+        if (rowCount > MAX_ROWS) {
+            return false;
+        }
+        SoftReference<Run> kept = rowCount > FEW_ROWS ? idle.getAndSet(null) : null;
+        Run run = kept == null ? null : kept.get();
+        run = run == null ? new Run() : run;
+        if (!run.group(rows, (int) rowCount) || !run.measure(rows, (int) rowCount)) {
+            return false;
+        }
+        run.write(result);
+        if (rowCount > FEW_ROWS) {
+            // Only writing clears the measures.
+            idle.set(new SoftReference<>(run));
+        }
+        return true;
+    }
+
+    private final class Run {
+        private final List<Values> keys =
+                rollup.keys().stream().map(_ -> new Values(true)).toList();
+        private final Values measured = new Values(true);
+        private final RadixGroups groups = new RadixGroups();
+        private final Measures measures = new Measures(rollup.measures());
+
+        boolean group(Columns.Loader<RuntimeException> rows, int rowCount) {
+            for (int key = 0; key < keys.size(); key++) {
+                Column column = rollup.keys().get(key).column();
+                rows.load(column.fieldId(), keys.get(key).reset(column.type()));
+            }
+            groups.reset(rowCount);
+            return window == null ? addKeysBut(-1) : addKeysInWindows(window);
+        }
+
+        private boolean addKeysInWindows(Window by) {
+            Values times = keys.get(by.key());
+            long step = rollup.keys().get(by.key()).step();
+            boolean ordinary = true;
+            for (int row = 0; row < times.size; row++) {
+                // An infinite time, or one so far off that rounding it down could overflow, is not.
+                ordinary &= (times.words[row] >> 61) == (times.words[row] >> 63);
+                times.words[row] = Math.floorDiv(times.words[row], step);
+            }
+            RadixGroups.Code bucket = RadixGroups.Code.of(times, by.bits());
+            boolean fits = ordinary
+                    && groups.add(bucket, 0, by.bits())
+                    && addKeysBut(by.key())
+                    && groups.add(bucket, by.bits(), bucket.bits());
+            for (int row = 0; row < times.size; row++) {
+                times.words[row] *= step;
+            }
+            return fits;
+        }
+
+        private boolean addKeysBut(int skipped) {
+            for (int key = keys.size() - 1; key >= 0; key--) {
+                if (key != skipped) {
+                    RadixGroups.Code code = RadixGroups.Code.of(keys.get(key), 0);
+                    if (!groups.add(code, 0, code.bits())) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        }
+
+        boolean measure(Columns.Loader<RuntimeException> rows, int rowCount) {
+            groups.sort();
+            measures.add(Columns.of(rows, measured), groups.rows(), groups.groups(), rowCount, groups.count());
+            return !measures.mayHaveOverflowed();
+        }
+
+        void write(Consumer<ColumnBatch> result) {
+            BatchBuilder batch = new BatchBuilder(resultColumns);
+            for (int from = 0; from < groups.count(); from += Measures.MAX_TAKEN) {
+                int to = Math.min(groups.count(), from + Measures.MAX_TAKEN);
+                int[] samples = groups.samples(from, to);
+                for (int key = 0; key < keys.size(); key++) {
+                    keys.get(key).copyTo(batch.column(key), samples, samples.length);
+                }
+                measures.take(from, to, batch, keys.size());
+                result.accept(batch.build());
+            }
+        }
+    }
+}

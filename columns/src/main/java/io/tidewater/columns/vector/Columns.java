@@ -1,0 +1,30 @@
+package io.tidewater.columns.vector;
+
+import io.tidewater.core.schema.Column;
+
+/** Some rows, one column at a time. */
+public interface Columns<E extends Exception> {
+    /** Rows whose columns can be loaded one at a time. */
+    interface Loader<E extends Exception> {
+        void load(int fieldId, Values into) throws E;
+    }
+
+    /** The result may be overwritten by the next call. */
+    Values load(Column column) throws E;
+
+    /** Loads each column into the same {@code values}, unless it was the last one loaded. */
+    static <E extends Exception> Columns<E> of(Loader<E> rows, Values values) {
+        return new Columns<>() {
+            private int loadedFieldId = -1;
+
+            @Override
+            public Values load(Column column) throws E {
+                if (loadedFieldId != column.fieldId() || !values.type.equals(column.type())) {
+                    rows.load(column.fieldId(), values.reset(column.type()));
+                    loadedFieldId = column.fieldId();
+                }
+                return values;
+            }
+        };
+    }
+}

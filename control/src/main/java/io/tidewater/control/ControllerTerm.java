@@ -1,0 +1,307 @@
+package io.tidewater.control;
+
+import static io.tidewater.core.Deadline.nowMillis;
+
+import io.tidewater.control.leader.Controller;
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.protocol.Answer;
+import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.raft.LeaderWatch;
+import io.tidewater.control.raft.Voter;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.RecordKeeper;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Problem;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Performs the effects of one {@link Controller}, and runs its {@link RecordKeeper} on a thread of its own. */
+final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(ControllerTerm.class);
+
+    private static final long STORE_RETRY_MILLIS = 250;
+    private static final long FOUNDING_RETRY_MILLIS = 50;
+
+    /** A new leader first does what needs no store, such as failovers. */
+    private static final long YIELD_INTERVAL_MILLIS = 2_000;
+
+    /** What a leadership works with. {@code thread} is the one that owns the controller, and {@code hurry} asks it for a tick. */
+    record Surroundings(
+            NodeContext context,
+            Voter voter,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            Executor thread,
+            Runnable hurry) {}
+
+    private final Surroundings around;
+    private final Peers peers;
+    private final Voter.Term term;
+    private final Timing timing;
+    private final List<String> voters;
+    private final Controller controller;
+    private final Thread keeper;
+    private final Map<String, String> located = new HashMap<>();
+    private final LongAdder changes;
+    private final LongAdder syncs;
+    private final LongAdder syncBytes;
+
+    private long yieldedAtMillis = nowMillis();
+    private volatile ControlState state;
+    private volatile boolean inDoubt;
+    private volatile @Nullable String storeTrouble;
+    private volatile boolean ended;
+
+    ControllerTerm(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
+        this.voters = voters;
+        this.around = around;
+        this.peers = around.context().peers();
+        this.term = term;
+        this.timing = timing;
+        state = term.state();
+        inDoubt = term.inDoubt();
+        Metrics metrics = around.context().metrics();
+        changes = metrics.counter(
+                "controller_changes_total", "Changes that this node proposed as the controller's leader");
+        syncs = metrics.counter(
+                "controller_syncs_total", "Heartbeats and news that it sent as the controller's leader");
+        syncBytes = metrics.counter("controller_sync_bytes_total", "Bytes of news in those");
+        controller = new Controller(state, voters, timing, inDoubt, this, nowMillis());
+        LeaderWatch.Loss predecessor = term.predecessor();
+        if (predecessor != null) {
+            // It gets a short chance to answer, in case only the other voters could not reach it.
+            long latestMillis = nowMillis() - timing.failureTimeoutMillis() * 4 / 5;
+            controller.noteSilence(
+                    predecessor.leader(),
+                    Math.max(predecessor.silentSinceMillis(), latestMillis),
+                    predecessor.refused());
+        }
+        keeper = Thread.ofVirtual().name("cluster-record").unstarted(this::keepRecord);
+    }
+
+    void start() {
+        LOG.info("Node {} leads the controller in term {}", around.context().nodeId(), term.number());
+        keeper.start();
+    }
+
+    boolean continuesIn(Voter.@Nullable Term current) {
+        return !ended && current != null && current.number() == term.number();
+    }
+
+    /** Gives the controller an event. Only the controller's thread may call. */
+    void handle(Consumer<Controller> event) {
+        if (ended) {
+            return;
+        }
+        try {
+            controller.advanceTo(nowMillis());
+            event.accept(controller);
+            controller.act();
+            if (!controller.isQuiet()) {
+                around.hurry().run();
+            }
+        } catch (RuntimeException e) {
+            LOG.error("The controller failed, and starts over from its replicated state", e);
+            end();
+        }
+    }
+
+    /** Like {@link #handle}, with an answer. It is cancelled if the leadership has ended. */
+    <T> CompletableFuture<T> ask(Function<Controller, CompletableFuture<T>> question) {
+        AtomicReference<CompletableFuture<T>> answer =
+                new AtomicReference<>(CompletableFuture.failedFuture(new CancellationException()));
+        handle(current -> answer.set(question.apply(current)));
+        return Objects.requireNonNull(answer.get());
+    }
+
+    /** Definitions and the epoch ceiling go through the leader to the store, so one that alone cannot reach it gives way. */
+    void yieldIfCutOff() {
+        if (nowMillis() - yieldedAtMillis < YIELD_INTERVAL_MILLIS
+                || !around.store().isKnownDown()
+                || !isIn(Member.State.LEAVING, around.context().nodeId())) {
+            return;
+        }
+        yieldedAtMillis = nowMillis();
+        voters.stream()
+                .filter(voter -> isIn(Member.State.UP, voter))
+                .findFirst()
+                .ifPresent(around.voter()::yieldTo);
+    }
+
+    /** Adds why the store is not answering, if it is not. */
+    Answer explain(Answer answer) {
+        String trouble = storeTrouble;
+        String waitingFor = answer.waitingFor();
+        return waitingFor == null || trouble == null
+                ? answer
+                : Answer.waiting("%s (%s)".formatted(waitingFor, trouble));
+    }
+
+    void end() {
+        ended = true;
+        controller.abandon();
+        keeper.interrupt();
+    }
+
+    @Override
+    public void propose(byte[] change) {
+        changes.increment();
+        around.voter()
+                .propose(change)
+                .thenAcceptAsync(
+                        applied -> {
+                            if (applied) {
+                                handle(_ -> settle());
+                            } else {
+                                end();
+                            }
+                        },
+                        around.thread());
+    }
+
+    @Override
+    public void sync(Member member, ControlProtocol.Sync sync) {
+        syncs.increment();
+        sync.changes().forEach(change -> syncBytes.add(change.length));
+        // A voter is where the settings say: its stored address may be from before it moved.
+        if (!voters.contains(member.id())
+                && !member.nativeAddress().equals(located.put(member.id(), member.nativeAddress()))) {
+            peers.locate(member.id(), member.nativeAddress());
+        }
+        peers.call(member.id(), ControlProtocol.SYNC, sync, timing.failureTimeoutMillis())
+                .whenCompleteAsync(
+                        (report, failure) -> handle(current -> {
+                            if (failure == null) {
+                                current.answered(member, report);
+                            } else {
+                                current.failed(member, ControlProtocol.isRefusal(failure));
+                            }
+                        }),
+                        around.thread());
+    }
+
+    @Override
+    public boolean isStoreKnownDown() {
+        return around.store().isKnownDown();
+    }
+
+    @Override
+    public ControlState state() {
+        return call(current -> CompletableFuture.completedFuture(current.state()));
+    }
+
+    @Override
+    public ControlState confirm() {
+        return call(Controller::confirm);
+    }
+
+    @Override
+    public boolean isInDoubt() {
+        return inDoubt;
+    }
+
+    @Override
+    public long prepareFounding(ClusterRecord stored) {
+        while (true) {
+            long incarnation = call(current -> CompletableFuture.completedFuture(current.prepareFounding(stored)));
+            if (incarnation != 0) {
+                return incarnation;
+            }
+            pause(FOUNDING_RETRY_MILLIS);
+        }
+    }
+
+    @Override
+    public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+        call(current -> current.adopt(record, epochFloor, newerThanState));
+        inDoubt = false;
+        LOG.info(
+                "The cluster is at incarnation {}, with {} tables from the store",
+                record.incarnation(),
+                record.tables().size());
+    }
+
+    @Override
+    public void ceilingStored(int epochCeiling) {
+        around.thread().execute(() -> handle(current -> current.ceilingStored(epochCeiling)));
+    }
+
+    @Override
+    public void editStored(long requestId, @Nullable Problem refusal) {
+        around.thread().execute(() -> handle(current -> current.editStored(requestId, refusal)));
+    }
+
+    private boolean isIn(Member.State wanted, String nodeId) {
+        Member member = state.members().get(nodeId);
+        return member != null && member.state() == wanted;
+    }
+
+    private void settle() {
+        ControlState before = state;
+        controller.committed();
+        state = controller.state();
+        state.members().forEach((nodeId, member) -> {
+            Member known = before.members().get(nodeId);
+            if (known == null || known.state() != member.state() || known.runId() != member.runId()) {
+                LOG.info("Node {} is {}", nodeId, member.state().name().toLowerCase(Locale.ROOT));
+            }
+        });
+        LockSupport.unpark(keeper);
+    }
+
+    private <T> T call(Function<Controller, CompletableFuture<T>> question) {
+        return Deadline.afterMillis(Long.MAX_VALUE)
+                .await(CompletableFuture.supplyAsync(() -> ask(question), around.thread())
+                        .thenCompose(answer -> answer));
+    }
+
+    private void keepRecord() {
+        RecordKeeper records = new RecordKeeper(around.store(), around.tables(), this);
+        while (!ended) {
+            try {
+                long version = state.version();
+                boolean level = records.step();
+                storeTrouble = null;
+                // Blocking calls inside a step can use up a wake-up, so the version decides.
+                while (level && !ended && state.version() == version) {
+                    LockSupport.park();
+                }
+            } catch (RuntimeException e) {
+                if (storeTrouble == null && !ended) {
+                    LOG.warn(
+                            "The controller cannot reach its record in the store, and keeps trying: {}",
+                            e.getMessage());
+                }
+                storeTrouble = e.getMessage();
+                pause(STORE_RETRY_MILLIS);
+            }
+        }
+    }
+
+    private static void pause(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+    }
+}

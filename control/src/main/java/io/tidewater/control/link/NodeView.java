@@ -1,0 +1,181 @@
+package io.tidewater.control.link;
+
+import io.tidewater.control.plan.Load;
+import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.core.PartitionId;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's copy of the state, and what it has to tell the controller. It does no I/O, and its owner guards it. */
+public final class NodeView {
+    /** A suspicion that has not been repeated for this long is over. */
+    private static final long SUSPICION_MILLIS = 1_000;
+
+    private final String nodeId;
+    private final long runId;
+    private final Map<PartitionId, Integer> started = new HashMap<>();
+    private final Map<PartitionId, Integer> exhausted = new HashMap<>();
+    private final Map<String, Long> suspectedAtMillis = new TreeMap<>();
+
+    private ControlState state = ControlState.EMPTY;
+    private boolean displaced;
+    private boolean applying;
+    private boolean caughtUp;
+    private boolean leaving;
+    private boolean impaired;
+    private @Nullable Load unreportedLoad;
+
+    public NodeView(String nodeId, long runId) {
+        this.nodeId = nodeId;
+        this.runId = runId;
+    }
+
+    public ControlState state() {
+        return state;
+    }
+
+    public void setState(ControlState value) {
+        if (value.incarnation() != state.incarnation()) {
+            started.clear();
+            exhausted.clear();
+        }
+        state = value;
+        dropSettled();
+    }
+
+    /** Whether the state shows this run. If so it is no older than this run's registration, and may be acted on. */
+    public boolean isRegistered() {
+        Member member = state.members().get(nodeId);
+        return member != null && member.runId() == runId && member.state() != Member.State.GONE;
+    }
+
+    /** Hears which run a sync is meant for. */
+    public void noteAddressee(long addressedRunId) {
+        displaced = addressedRunId != runId;
+    }
+
+    /** An earlier run's registration can arrive late and take this one's place. No news comes then, so the state does not show it. */
+    public boolean mustRegister() {
+        return displaced || !isRegistered();
+    }
+
+    /** Returns whether that is news. */
+    public boolean setApplying(boolean value) {
+        boolean changed = applying != value;
+        applying = value;
+        return changed;
+    }
+
+    public void activate(Map<PartitionId, Integer> epochs) {
+        epochs.forEach((partition, epoch) -> started.merge(partition, epoch, Math::max));
+    }
+
+    public void requestEpochs(Map<PartitionId, Integer> epochs) {
+        epochs.forEach((partition, epoch) -> exhausted.merge(partition, epoch, Math::max));
+    }
+
+    /** Returns whether the suspicion is new. */
+    public boolean suspect(String peerId, long nowMillis) {
+        Long before = suspectedAtMillis.put(peerId, nowMillis);
+        return before == null || nowMillis - before > SUSPICION_MILLIS;
+    }
+
+    /** Returns whether that is news. */
+    public boolean setCaughtUp(boolean value) {
+        boolean changed = caughtUp != value;
+        caughtUp = value;
+        return changed;
+    }
+
+    /** Returns whether that is news. */
+    public boolean setImpaired(boolean value) {
+        boolean changed = impaired != value;
+        impaired = value;
+        return changed;
+    }
+
+    public void setLoad(Load load) {
+        unreportedLoad = load;
+    }
+
+    public void leave() {
+        leaving = true;
+    }
+
+    /** Whether the controller knows that this node is leaving, and has moved all leaderships that another can take. */
+    public boolean hasHandedOver() {
+        Member self = state.members().get(nodeId);
+        return self == null
+                || (self.state() != Member.State.UP
+                        && state.tables().values().stream()
+                                .flatMap(table -> table.assignments().stream())
+                                .noneMatch(
+                                        assignment -> assignment.leader().equals(nodeId) && hasSuccessor(assignment)));
+    }
+
+    public Report report(long nowMillis) {
+        dropSettled();
+        suspectedAtMillis.values().removeIf(atMillis -> nowMillis - atMillis > SUSPICION_MILLIS);
+        Load load = unreportedLoad;
+        unreportedLoad = null;
+        return new Report(
+                runId,
+                state.version(),
+                applying,
+                caughtUp,
+                leaving,
+                impaired,
+                List.copyOf(suspectedAtMillis.keySet()),
+                group(started),
+                group(exhausted),
+                load);
+    }
+
+    /** A planned move needs two replicas that stay up, or the partition would stop with this node anyway. */
+    private boolean hasSuccessor(Assignment assignment) {
+        return assignment.replicas().stream()
+                        .map(state.members()::get)
+                        .filter(member -> member != null && member.state() == Member.State.UP)
+                        .count()
+                >= 2;
+    }
+
+    private void dropSettled() {
+        started.entrySet()
+                .removeIf(entry -> newest(entry)
+                        .filter(assignment -> !assignment.isActive())
+                        .isEmpty());
+        exhausted.entrySet().removeIf(entry -> newest(entry).isEmpty());
+    }
+
+    /** The partition's assignment, if it is still at the reported epoch. */
+    private Optional<Assignment> newest(Map.Entry<PartitionId, Integer> reported) {
+        PartitionId id = reported.getKey();
+        return Optional.ofNullable(state.tables().get(id.tableId()))
+                .filter(table -> id.partition() >= 0
+                        && id.partition() < table.assignments().size())
+                .map(table -> table.assignments().get(id.partition()))
+                .filter(assignment -> assignment.epoch() == reported.getValue());
+    }
+
+    private static List<Report.Epochs> group(Map<PartitionId, Integer> epochs) {
+        record Key(long tableId, int epoch) {}
+        Map<Key, List<Integer>> partitions = new LinkedHashMap<>();
+        epochs.forEach((id, epoch) -> partitions
+                .computeIfAbsent(new Key(id.tableId(), epoch), _ -> new ArrayList<>())
+                .add(id.partition()));
+        return partitions.entrySet().stream()
+                .map(entry -> new Report.Epochs(
+                        entry.getKey().tableId(), entry.getKey().epoch(), entry.getValue()))
+                .toList();
+    }
+}

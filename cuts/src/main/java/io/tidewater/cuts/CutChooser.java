@@ -1,0 +1,245 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.cuts.route.LeaderRouter;
+import io.tidewater.cuts.route.Round;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the cut that a query reads one table at. */
+final class CutChooser {
+    /** How long a {@code stale_ok} query waits for a partition that answered last time. */
+    private static final long STALE_PATIENCE_MILLIS = 300;
+
+    private final Fanout fanout;
+    private final LeaderRouter router;
+    private final Catalog catalog;
+
+    CutChooser(Fanout fanout, LeaderRouter router, Catalog catalog) {
+        this.fanout = fanout;
+        this.router = router;
+        this.catalog = catalog;
+    }
+
+    /** All that was replicated before this call, and at least the tokens. */
+    CompletableFuture<Cuts.Chosen> latest(
+            TablePlacement table, TableMemory memory, List<Token> after, boolean staleOk, Deadline deadline) {
+        TableDefinition definition = table.definition();
+        List<Token.Mark> marks = TokenMarks.in(definition, after);
+        return catalog.pin(definition.id(), deadline).thenCompose(version -> {
+            long[] boundary = version.boundary();
+            long floor = floorNow(definition, version.retentionFloorMicros());
+            version.close();
+            // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
+            Set<Integer> required = marks.stream()
+                    .filter(mark -> !TableMemory.proves(boundary, mark))
+                    .map(Token.Mark::partition)
+                    .collect(Collectors.toSet());
+            Gathering gathering =
+                    new Gathering(definition.id(), boundary.clone(), unproved(marks, memory, boundary), deadline);
+            CompletableFuture<List<Integer>> skipped = !staleOk
+                    ? CompletableFuture.completedFuture(List.of())
+                    : memory.silence.ask(
+                            router,
+                            definition.id(),
+                            memory.allPartitions.stream()
+                                    .filter(partition -> !required.contains(partition))
+                                    .toList(),
+                            deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2)),
+                            gathering);
+            return (staleOk
+                            ? router.askInRounds(
+                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, gathering)
+                            : router.askAll(definition.id(), deadline, gathering))
+                    .thenCombine(skipped, (missing, behind) -> {
+                        if (!missing.isEmpty()) {
+                            throw router.unreachable(definition.id(), missing);
+                        }
+                        long[] positions = gathering.positions(catalog.knownBoundary(definition.id()));
+                        memory.replicated = positions;
+                        return new Cuts.Chosen(
+                                new Cut(
+                                        definition.id(),
+                                        positions,
+                                        Math.max(definition.schema().version(), gathering.schemaVersion),
+                                        floor),
+                                behind.stream()
+                                        .sorted()
+                                        .map(partition -> memory.silence.laggard(table, partition))
+                                        .toList());
+                    });
+        });
+    }
+
+    /** Exactly the cut that the tokens make together, once each of their positions is known to be replicated. */
+    CompletableFuture<Cuts.Chosen> exact(
+            TablePlacement table, TableMemory memory, List<Token> after, List<Token> at, Deadline deadline) {
+        TableDefinition definition = table.definition();
+        List<Token.Mark> marks = TokenMarks.in(definition, at);
+        List<Cut> cuts = at.stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == definition.id())
+                .toList();
+        long covered = marks.stream().mapToInt(Token.Mark::partition).distinct().count();
+        if (cuts.isEmpty() && covered < definition.partitionCount()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "The 'at' tokens cover %d of the %d partitions of table %s; use a query's cut or a watermark's token, or pass them as 'after'"
+                            .formatted(covered, definition.partitionCount(), definition.name()));
+        }
+        long[] positions = new long[definition.partitionCount()];
+        marks.forEach(mark -> positions[mark.partition()] = Math.max(positions[mark.partition()], mark.position()));
+        Cut cut = new Cut(
+                definition.id(),
+                positions,
+                cuts.stream()
+                        .mapToInt(Cut::schemaVersion)
+                        .max()
+                        .orElse(definition.schema().version()),
+                cuts.stream().mapToLong(Cut::retentionFloorMicros).max().orElseGet(() -> floorNow(definition)));
+        if (cut.schemaVersion() < 1 || cut.schemaVersion() > definition.schema().version()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "The token names a schema that table %s has not had".formatted(definition.name()));
+        }
+        List<Token.Mark> lower = TokenMarks.in(definition, after);
+        List<Token.Mark> toCheck = unproved(
+                Stream.concat(marks.stream(), lower.stream()).toList(), memory, catalog.knownBoundary(definition.id()));
+        return router.askInRounds(
+                        definition.id(),
+                        toCheck,
+                        Token.Mark::partition,
+                        deadline,
+                        StageProtocol.awaiting(fanout, definition.id(), () -> Stage.REPLICATED, deadline))
+                .thenApply(missing -> {
+                    if (!missing.isEmpty()) {
+                        throw router.unreachable(
+                                definition.id(),
+                                missing.stream().map(Token.Mark::partition).toList());
+                    }
+                    if (lower.stream().anyMatch(mark -> mark.position() > positions[mark.partition()])) {
+                        throw new TidewaterException(
+                                ErrorCode.INVALID_REQUEST, "An 'after' token lies beyond the 'at' cut");
+                    }
+                    return new Cuts.Chosen(cut, List.of());
+                });
+    }
+
+    /** The retention floor for a cut made now, without waiting for the catalog. */
+    long floorNow(TableDefinition table) {
+        CompletableFuture<Long> stored = catalog.pin(table.id(), Deadline.afterMillis(1_000))
+                .thenApply(version -> {
+                    try (version) {
+                        return version.retentionFloorMicros();
+                    }
+                });
+        return floorNow(table, stored.exceptionally(_ -> Cut.NO_FLOOR).getNow(Cut.NO_FLOOR));
+    }
+
+    private static long floorNow(TableDefinition table, long storedFloorMicros) {
+        return table.retentionMillis() == 0
+                ? storedFloorMicros
+                : Math.max(storedFloorMicros, (System.currentTimeMillis() - table.retentionMillis()) * 1_000);
+    }
+
+    private static List<Token.Mark> unproved(List<Token.Mark> marks, TableMemory memory, long @Nullable [] boundary) {
+        long[] replicated = memory.replicated;
+        return marks.stream()
+                .filter(mark -> !TableMemory.proves(replicated, mark) && !TableMemory.proves(boundary, mark))
+                .toList();
+    }
+
+    /** The positions of one cut, as the leaders' answers come in. */
+    private final class Gathering implements Round<Integer> {
+        private final long tableId;
+        private final long[] positions;
+        private final Map<Integer, List<Token.Mark>> marks;
+        private final Deadline deadline;
+
+        /** By partition, the last answer that had it. Only one to a question with the partition's marks settles it. */
+        private final int[] givenBy;
+
+        private int answers;
+
+        /** ALTER TABLE does not wait for a node that is paused or cut off, so the leaders may know better than this one. */
+        private volatile int schemaVersion;
+
+        Gathering(long tableId, long[] start, List<Token.Mark> marks, Deadline deadline) {
+            this.tableId = tableId;
+            this.positions = start;
+            this.marks = marks.stream().collect(Collectors.groupingBy(Token.Mark::partition));
+            this.deadline = deadline;
+            this.givenBy = new int[start.length];
+        }
+
+        @Override
+        public Map<String, CompletableFuture<List<Integer>>> ask(Map<String, List<Integer>> asked) {
+            return Round.each(
+                    fanout.ask(
+                            StageProtocol.CUT,
+                            tableId,
+                            Round.each(asked, (_, partitions) -> after(partitions)),
+                            deadline),
+                    (leader, answer) -> answer.thenApply(given -> take(given, asked.getOrDefault(leader, List.of()))));
+        }
+
+        private StageProtocol.After after(List<Integer> partitions) {
+            List<Token.Mark> awaited = new ArrayList<>();
+            if (!marks.isEmpty()) {
+                for (Integer partition : partitions) {
+                    List<Token.Mark> ofPartition = marks.get(partition);
+                    if (ofPartition != null) {
+                        awaited.addAll(ofPartition);
+                    }
+                }
+            }
+            return awaited.isEmpty()
+                    ? StageProtocol.After.NOTHING
+                    : new StageProtocol.After(awaited, deadline.remainingMillis());
+        }
+
+        private synchronized List<Integer> take(StageProtocol.Replicated answer, List<Integer> asked) {
+            answers++;
+            schemaVersion = Math.max(schemaVersion, answer.schemaVersion());
+            for (int index = 0; index < answer.partitions().length; index++) {
+                int partition = answer.partitions()[index];
+                givenBy[partition] = answers;
+                positions[partition] = Math.max(positions[partition], answer.positions()[index]);
+            }
+            List<Integer> rest = new ArrayList<>();
+            for (Integer partition : asked) {
+                if (givenBy[partition] != answers) {
+                    rest.add(partition);
+                }
+            }
+            return rest;
+        }
+
+        /**
+         * While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make
+         * every file be filtered by position, so it is raised.
+         */
+        synchronized long[] positions(long @Nullable [] boundary) {
+            long[] cut = positions.clone();
+            for (int partition = 0; boundary != null && partition < cut.length; partition++) {
+                cut[partition] = Math.max(cut[partition], boundary[partition]);
+            }
+            return cut;
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The watermarks of the partitions that this node leads.
+ *
+ * <p>Each figure is read first and the lease is checked afterwards, so a figure that a paused node read long ago is
+ * never given out. A new leader gives none for a view or index that has not passed all that it recovered, and none for
+ * durable until it has learned a catalog version that is newer than its leadership.
+ */
+final class LeaderFigures {
+    static final long TICK_MILLIS = 100;
+    private static final long CATALOG_TIMEOUT_MILLIS = 5_000;
+    private static final long CATALOG_PATIENCE_MILLIS = 500;
+
+    private static final class TableState {
+        final LagHistory history = new LagHistory();
+        final AtomicBoolean confirming = new AtomicBoolean();
+        /** By partition, the epoch in which this node last learned the current catalog version. */
+        volatile int[] confirmedEpochs;
+
+        volatile boolean unconfirmed = true;
+        volatile boolean progressed = true;
+
+        TableState(int partitionCount) {
+            confirmedEpochs = new int[partitionCount];
+        }
+
+        synchronized void confirm(List<LedPartition> led) {
+            int[] epochs = confirmedEpochs.clone();
+            led.forEach(one -> epochs[one.partition()] = Math.max(epochs[one.partition()], one.epoch()));
+            confirmedEpochs = epochs;
+            progressed = true;
+        }
+    }
+
+    private final Cluster cluster;
+    private final StageSources sources;
+    private final Map<Long, TableState> tables = new ConcurrentHashMap<>();
+
+    LeaderFigures(Cluster cluster, StageSources sources) {
+        this.cluster = cluster;
+        this.sources = sources;
+        sources.hotTier().onProgress(tableId -> {
+            TableState state = tables.get(tableId);
+            if (state != null && !state.progressed) {
+                state.progressed = true;
+            }
+        });
+    }
+
+    /** Samples lag, and learns the catalog version for partitions that this node has begun to lead. */
+    void tick() {
+        Map<Long, TablePlacement> current = cluster.state().tables();
+        tables.keySet().retainAll(current.keySet());
+        current.forEach((tableId, table) -> {
+            TableState state = stateOf(table.definition());
+            if (state.progressed) {
+                state.progressed = false;
+                long[] led = sources.hotTier().ledPositions(tableId);
+                if (led.length == table.definition().partitionCount()) {
+                    state.history.record(nowMillis(), led);
+                    int[] confirmed = state.confirmedEpochs;
+                    state.unconfirmed = IntStream.range(0, led.length)
+                            .anyMatch(partition ->
+                                    led[partition] > 0 && Position.epoch(led[partition]) != confirmed[partition]);
+                }
+            }
+            if (state.unconfirmed) {
+                confirmCatalog(tableId, state);
+            }
+        });
+    }
+
+    CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
+        return sources.logs().prove(tableId).thenApply(led -> {
+            TablePlacement table = cluster.state().tables().get(tableId);
+            int schemaVersion = table == null ? 0 : table.definition().schema().version();
+            var answer = new StageProtocol.Replicated(schemaVersion, new int[led.size()], new long[led.size()]);
+            for (int index = 0; index < led.size(); index++) {
+                answer.partitions()[index] = led.get(index).partition();
+                answer.positions()[index] = led.get(index).replicated();
+            }
+            return answer;
+        });
+    }
+
+    /** A leader that has only just begun gets a moment to learn the catalog version, rather than give no durable figure. */
+    CompletableFuture<StageProtocol.Figures> all(TableDefinition table, long changeCount, Executor executor) {
+        return read(table, changeCount, executor).thenCompose(figures -> {
+            boolean lacksDurable = figures.stages().stream()
+                    .filter(stage -> stage.stage().equals(Stage.DURABLE))
+                    .flatMapToLong(stage -> Arrays.stream(stage.positions()))
+                    .anyMatch(position -> position == Watermarks.UNPROVEN);
+            if (!lacksDurable || sources.storeKnownDown().getAsBoolean()) {
+                return CompletableFuture.completedFuture(figures);
+            }
+            return learnCatalog(table.id(), stateOf(table), CATALOG_PATIENCE_MILLIS)
+                    .orTimeout(CATALOG_PATIENCE_MILLIS, TimeUnit.MILLISECONDS)
+                    .handle((_, _) -> figures)
+                    .thenCompose(_ -> read(table, changeCount, executor));
+        });
+    }
+
+    private CompletableFuture<StageProtocol.Figures> read(TableDefinition table, long changeCount, Executor executor) {
+        TableState state = stateOf(table);
+        int[] confirmedEpochs = state.confirmedEpochs;
+        Map<Stage, DerivedStages.Progress> read = new HashMap<>();
+        for (Stage stage : Stage.allOf(table)) {
+            DerivedStages.Progress progress = stage.isInLog() ? null : sources.progress(table.id(), stage);
+            if (progress != null) {
+                read.put(stage, new DerivedStages.Progress(progress.positions().clone(), progress.reason()));
+            }
+        }
+        return sources.logs()
+                .prove(table.id())
+                .thenApplyAsync(
+                        led -> new StageProtocol.Figures(
+                                led.stream().mapToInt(LedPartition::partition).toArray(),
+                                Stage.allOf(table).stream()
+                                        .map(stage -> stage.isInLog()
+                                                ? ofLog(stage, led)
+                                                : ofLater(stage, read.get(stage), led, state, confirmedEpochs))
+                                        .toList(),
+                                changeCount),
+                        executor);
+    }
+
+    private static StageProtocol.StageFigures ofLog(Stage stage, List<LedPartition> led) {
+        boolean accepted = stage.equals(Stage.ACCEPTED);
+        return new StageProtocol.StageFigures(
+                stage,
+                led.stream()
+                        .mapToLong(accepted ? LedPartition::accepted : LedPartition::replicated)
+                        .toArray(),
+                led.stream()
+                        .mapToInt(partition -> accepted ? 0 : (int) partition.unreplicatedMillis())
+                        .toArray(),
+                "its replicas are slow to confirm");
+    }
+
+    private static StageProtocol.StageFigures ofLater(
+            Stage stage,
+            DerivedStages.@Nullable Progress progress,
+            List<LedPartition> led,
+            TableState state,
+            int[] confirmedEpochs) {
+        long[] positions = new long[led.size()];
+        int[] lags = new int[led.size()];
+        long now = nowMillis();
+        for (int index = 0; index < led.size(); index++) {
+            LedPartition partition = led.get(index);
+            long figure = progress == null ? Position.NONE : progress.positions()[partition.partition()];
+            boolean proved = progress != null
+                    && (stage.equals(Stage.DURABLE)
+                            ? confirmedEpochs[partition.partition()] == partition.epoch()
+                            : figure >= partition.recovered());
+            positions[index] = proved ? figure : Watermarks.UNPROVEN;
+            lags[index] = state.history.lagMillis(partition.partition(), figure, now);
+        }
+        return new StageProtocol.StageFigures(stage, positions, lags, progress == null ? "" : progress.reason());
+    }
+
+    private void confirmCatalog(long tableId, TableState state) {
+        if (!state.confirming.getAndSet(true)) {
+            learnCatalog(tableId, state, CATALOG_TIMEOUT_MILLIS).whenComplete((_, _) -> state.confirming.set(false));
+        }
+    }
+
+    private CompletableFuture<Void> learnCatalog(long tableId, TableState state, long timeoutMillis) {
+        return sources.logs()
+                .prove(tableId)
+                .thenComposeAsync(led -> led.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : sources.catalog()
+                                .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
+                                .thenAccept(version -> {
+                                    version.close();
+                                    state.confirm(led);
+                                }));
+    }
+
+    private TableState stateOf(TableDefinition table) {
+        return tables.computeIfAbsent(table.id(), _ -> new TableState(table.partitionCount()));
+    }
+
+    private static long nowMillis() {
+        return System.nanoTime() / 1_000_000;
+    }
+}

@@ -1,0 +1,212 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.stage.DerivedStages;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Waits on the partitions that this node leads. They are woken by the stages' own news, never by polling. */
+final class LeaderWaits {
+    private static final int MAX_WAITERS = 200_000;
+
+    private record Waiter(List<Token.Mark> marks, Stage stage, CompletableFuture<Empty> done) {}
+
+    private record Watcher(CompletableFuture<Empty> done) {}
+
+    private static final class TableWaits {
+        final Set<Waiter> waiters = Collections.newSetFromMap(Collections.synchronizedMap(new IdentityHashMap<>()));
+        final Set<Watcher> watchers = ConcurrentHashMap.newKeySet();
+        final AtomicBoolean wakeIsDue = new AtomicBoolean();
+        final AtomicBoolean stagesAdvanced = new AtomicBoolean();
+        final AtomicLong changeCount = new AtomicLong();
+    }
+
+    private final String nodeId;
+    private final Cluster cluster;
+    private final StageSources sources;
+    private final Executor waker;
+    private final Map<Long, TableWaits> tables = new ConcurrentHashMap<>();
+    private final AtomicInteger waiting = new AtomicInteger();
+
+    LeaderWaits(String nodeId, Cluster cluster, StageSources sources, Executor waker) {
+        this.nodeId = nodeId;
+        this.cluster = cluster;
+        this.sources = sources;
+        this.waker = waker;
+        sources.hotTier().onProgress(tableId -> changed(tableId, false));
+        sources.catalog().onVersion(tableId -> changed(tableId, true));
+        sources.derived().onProgress(tableId -> changed(tableId, true));
+        cluster.subscribe(_ -> tables.keySet().forEach(tableId -> changed(tableId, true)));
+    }
+
+    int waiting() {
+        return waiting.get();
+    }
+
+    /** Completes when the stage has passed the marks, and this node still leads their partitions. */
+    CompletableFuture<Empty> await(long tableId, List<Token.Mark> marks, Stage stage, Deadline deadline) {
+        if (marks.isEmpty()) {
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        }
+        CompletableFuture<Empty> done = admit(deadline);
+        if (done.isDone()) {
+            return done;
+        }
+        // The log checks each mark against its epoch's end before any figure is compared with it.
+        sources.logs()
+                .await(marks, stage.equals(Stage.ACCEPTED) ? Level.ACCEPTED : Level.REPLICATED, deadline)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        done.completeExceptionally(failure);
+                    } else if (stage.isInLog()) {
+                        done.complete(Empty.VALUE);
+                    } else {
+                        enlist(tableId, new Waiter(marks, stage, done));
+                    }
+                });
+        return done;
+    }
+
+    long changeCount(long tableId) {
+        return of(tableId).changeCount.get();
+    }
+
+    CompletableFuture<Empty> awaitChange(long tableId, long seenChangeCount, Deadline deadline) {
+        TableWaits table = of(tableId);
+        CompletableFuture<Empty> done = admit(deadline);
+        Watcher watcher = new Watcher(done);
+        table.watchers.add(watcher);
+        done.whenComplete((_, _) -> table.watchers.remove(watcher));
+        if (table.changeCount.get() != seenChangeCount) {
+            done.complete(Empty.VALUE);
+        }
+        return done;
+    }
+
+    private CompletableFuture<Empty> admit(Deadline deadline) {
+        CompletableFuture<Empty> done = new CompletableFuture<>();
+        if (waiting.incrementAndGet() > MAX_WAITERS) {
+            done.completeExceptionally(
+                    new TidewaterException(ErrorCode.OVERLOADED, "Too many callers are waiting on node " + nodeId));
+        }
+        done.orTimeout(deadline.remainingMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> waiting.decrementAndGet());
+        return done;
+    }
+
+    private void enlist(long tableId, Waiter waiter) {
+        TableWaits table = of(tableId);
+        table.waiters.add(waiter);
+        waiter.done().whenComplete((_, _) -> table.waiters.remove(waiter));
+        if (waiter.stage().equals(Stage.DURABLE) && !hasPassed(sources.progress(tableId, Stage.DURABLE), waiter)) {
+            sources.catalog().sealNow(tableId);
+            if (!hasPassed(sources.progress(tableId, Stage.DURABLE), waiter)) {
+                return; // The version that passes it will wake it.
+            }
+        }
+        table.stagesAdvanced.set(true);
+        scheduleWake(tableId, table);
+    }
+
+    private void changed(long tableId, boolean beyondLog) {
+        TableWaits table = tables.get(tableId);
+        if (table == null) {
+            return;
+        }
+        table.changeCount.incrementAndGet();
+        if (beyondLog) {
+            table.stagesAdvanced.set(true);
+        }
+        if (beyondLog || !table.watchers.isEmpty()) {
+            scheduleWake(tableId, table);
+        }
+    }
+
+    private void scheduleWake(long tableId, TableWaits table) {
+        if (!table.wakeIsDue.getAndSet(true)) {
+            waker.execute(() -> wake(tableId, table));
+        }
+    }
+
+    private void wake(long tableId, TableWaits table) {
+        table.wakeIsDue.set(false);
+        table.watchers.forEach(watcher -> watcher.done().complete(Empty.VALUE));
+        if (!table.stagesAdvanced.getAndSet(false)) {
+            return;
+        }
+        TablePlacement placement = cluster.state().tables().get(tableId);
+        if (placement == null) {
+            tables.remove(tableId);
+        }
+        Map<Stage, DerivedStages.@Nullable Progress> figures = new HashMap<>();
+        List<Stage> stages = placement == null ? List.of() : Stage.allOf(placement.definition());
+        stages.forEach(stage -> figures.put(stage, stage.isInLog() ? null : sources.progress(tableId, stage)));
+        List<Waiter> passed = new ArrayList<>();
+        for (Waiter waiter : table.waiters.toArray(new Waiter[0])) {
+            if (placement == null
+                    || !figures.containsKey(waiter.stage())
+                    || waiter.marks().stream()
+                            .anyMatch(
+                                    mark -> !placement.leader(mark.partition()).equals(nodeId))) {
+                waiter.done().completeExceptionally(notLeader());
+            } else if (hasPassed(figures.get(waiter.stage()), waiter)) {
+                table.waiters.remove(waiter);
+                passed.add(waiter);
+            }
+        }
+        if (!passed.isEmpty()) {
+            sources.logs()
+                    .prove(tableId)
+                    .whenCompleteAsync((led, failure) -> release(passed, failure == null ? led : List.of()), waker);
+        }
+    }
+
+    /** Only a proven leader says yes, so that no watermark given out later lies below a wait that has returned. */
+    private void release(List<Waiter> passed, List<LedPartition> led) {
+        BitSet proved = new BitSet();
+        led.forEach(partition -> proved.set(partition.partition()));
+        for (Waiter waiter : passed) {
+            if (waiter.marks().stream().allMatch(mark -> proved.get(mark.partition()))) {
+                waiter.done().complete(Empty.VALUE);
+            } else {
+                waiter.done().completeExceptionally(notLeader());
+            }
+        }
+    }
+
+    private static boolean hasPassed(DerivedStages.@Nullable Progress progress, Waiter waiter) {
+        return progress != null
+                && waiter.marks().stream().allMatch(mark -> progress.positions()[mark.partition()] >= mark.position());
+    }
+
+    private TidewaterException notLeader() {
+        return new TidewaterException(
+                ErrorCode.NOT_LEADER, "Node %s no longer publishes that stage of the partition".formatted(nodeId));
+    }
+
+    private TableWaits of(long tableId) {
+        return tables.computeIfAbsent(tableId, _ -> new TableWaits());
+    }
+}

@@ -1,0 +1,98 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.cuts.route.LeaderRouter;
+import io.tidewater.cuts.route.Round;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Fanout;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Gathers one {@link TableProgress} from the leaders. It answers even while some of them do not. */
+final class ProgressCollector {
+    /** How long to wait for a partition that answered last time. It covers a failover or a new table's start. */
+    private static final long PATIENCE_MILLIS = 1_000;
+
+    private final TablePlacement table;
+    private final Map<Stage, TableProgress.OfStage> stages = new LinkedHashMap<>();
+    private final Map<String, Long> changeCounts = new HashMap<>();
+    private final BitSet answered = new BitSet();
+    private boolean finished;
+
+    private ProgressCollector(TablePlacement table) {
+        this.table = table;
+        int count = table.definition().partitionCount();
+        for (Stage stage : Stage.allOf(table.definition())) {
+            long[] positions = new long[count];
+            Arrays.fill(positions, Watermarks.UNPROVEN);
+            stages.put(stage, new TableProgress.OfStage(stage, positions, new int[count], new String[count]));
+        }
+    }
+
+    static CompletableFuture<TableProgress> collect(
+            Fanout fanout,
+            LeaderRouter router,
+            TablePlacement table,
+            TableMemory memory,
+            long retentionFloorMicros,
+            Deadline deadline) {
+        ProgressCollector collector = new ProgressCollector(table);
+        long tableId = table.definition().id();
+        return memory.silence
+                .ask(
+                        router,
+                        tableId,
+                        memory.allPartitions,
+                        deadline.atMostMillis(PATIENCE_MILLIS),
+                        asked -> Round.each(
+                                fanout.ask(
+                                        StageProtocol.FIGURES,
+                                        tableId,
+                                        Round.each(asked, (_, _) -> Empty.VALUE),
+                                        Deadline.afterMillis(PATIENCE_MILLIS)),
+                                (nodeId, answer) -> answer.thenApply(figures ->
+                                        collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
+                .thenApply(_ -> collector.finish(memory.silence, retentionFloorMicros));
+    }
+
+    private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {
+        BitSet given = new BitSet();
+        Arrays.stream(figures.partitions()).forEach(given::set);
+        if (!finished) {
+            changeCounts.put(nodeId, figures.changeCount());
+            for (StageProtocol.StageFigures from : figures.stages()) {
+                TableProgress.OfStage to = stages.get(from.stage());
+                for (int index = 0; to != null && index < figures.partitions().length; index++) {
+                    int partition = figures.partitions()[index];
+                    to.positions()[partition] = from.positions()[index];
+                    to.lagMillis()[partition] = from.lagMillis()[index];
+                    to.reasons()[partition] = from.reason();
+                }
+            }
+            answered.or(given);
+        }
+        return asked.stream().filter(partition -> !given.get(partition)).toList();
+    }
+
+    private synchronized TableProgress finish(Silence silence, long retentionFloorMicros) {
+        finished = true;
+        for (int partition = answered.nextClearBit(0);
+                partition < table.definition().partitionCount();
+                partition = answered.nextClearBit(partition + 1)) {
+            Laggard laggard = silence.laggard(table, partition);
+            for (TableProgress.OfStage stage : stages.values()) {
+                stage.lagMillis()[partition] = (int) Math.min(laggard.lagMillis(), Integer.MAX_VALUE);
+                stage.reasons()[partition] = laggard.reason();
+            }
+        }
+        return new TableProgress(table, List.copyOf(stages.values()), retentionFloorMicros, Map.copyOf(changeCounts));
+    }
+}

@@ -1,0 +1,38 @@
+package io.tidewater.cuts;
+
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A stage of one table.
+ *
+ * @param derivedId the ID of a view or index, or 0 for a stage that every table has
+ */
+public record Stage(String name, long derivedId) {
+    public static final Stage ACCEPTED = new Stage("accepted", 0);
+    public static final Stage REPLICATED = new Stage("replicated", 0);
+    /** The hot tier is the log, so a row can be queried the moment that it is replicated. */
+    public static final Stage QUERYABLE = new Stage("queryable", 0);
+
+    public static final Stage DURABLE = new Stage("durable", 0);
+
+    public static List<Stage> allOf(TableDefinition table) {
+        List<Stage> stages = new ArrayList<>(List.of(ACCEPTED, REPLICATED, QUERYABLE, DURABLE));
+        table.views().forEach(view -> stages.add(new Stage(view.stageName(), view.id())));
+        table.indexes().forEach(index -> stages.add(new Stage(index.stageName(), index.id())));
+        return stages;
+    }
+
+    public static Optional<Stage> find(TableDefinition table, String name) {
+        return allOf(table).stream()
+                .filter(stage -> stage.name.equalsIgnoreCase(name))
+                .findFirst();
+    }
+
+    /** Whether the log itself says how far this stage is. */
+    boolean isInLog() {
+        return derivedId == 0 && !equals(DURABLE);
+    }
+}

@@ -1,0 +1,216 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.cuts.route.LeaderRouter;
+import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.Tables;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
+public final class Stages implements Cuts {
+    private final Fanout fanout;
+    private final Cluster cluster;
+    private final Tables tables;
+    private final LeaderRouter router;
+    private final CutChooser chooser;
+    private final Executor executor;
+    private final Map<Long, TableMemory> memories = new ConcurrentHashMap<>();
+
+    public Stages(
+            NodeContext node,
+            Cluster cluster,
+            Tables tables,
+            LeaderRouter router,
+            StageSources sources,
+            ScheduledExecutorService timer) {
+        this.fanout = node.peers().fanout();
+        this.cluster = cluster;
+        this.tables = tables;
+        this.router = router;
+        this.executor = timer;
+        this.chooser = new CutChooser(fanout, router, sources.catalog());
+        cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
+
+        LeaderFigures figures = new LeaderFigures(cluster, sources);
+        LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
+        timer.scheduleWithFixedDelay(figures::tick, 0, LeaderFigures.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        node.metrics()
+                .gauge(
+                        "stage_waiters",
+                        "Callers waiting for a stage of a partition that this node leads",
+                        waits::waiting);
+        fanout.serve(
+                StageProtocol.AWAIT,
+                (wait, marks, _) ->
+                        waits.await(wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
+        fanout.serve(
+                StageProtocol.CUT,
+                (tableId, after, _) -> waits.await(
+                                tableId, after.marks(), Stage.REPLICATED, Deadline.afterMillis(after.timeoutMillis()))
+                        .thenCompose(_ -> figures.replicated(tableId)));
+        fanout.serve(
+                StageProtocol.FIGURES,
+                (tableId, _, _) -> figures.all(known(tableId), waits.changeCount(tableId), timer));
+        fanout.serve(
+                StageProtocol.CHANGE,
+                (change, seenChangeCount, _) -> waits.awaitChange(
+                        known(change.tableId()).id(), seenChangeCount, Deadline.afterMillis(change.timeoutMillis())));
+    }
+
+    @Override
+    public CompletableFuture<Chosen> choose(
+            long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {
+        CompletableFuture<?>[] named = TokenMarks.tablesOf(
+                        Stream.concat(after.stream(), at.stream()).toList())
+                .stream()
+                .map(id -> tables.ofToken(id, deadline))
+                .toArray(CompletableFuture<?>[]::new);
+        int schemaVersion = at.stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == tableId)
+                .mapToInt(Cut::schemaVersion)
+                .max()
+                .orElse(0);
+        return CompletableFuture.allOf(named)
+                .thenCompose(_ -> tables.withSchema(tableId, schemaVersion, deadline))
+                .thenCompose(table -> at.isEmpty()
+                        ? chooser.latest(table, memoryOf(table), after, staleOk, deadline)
+                        : chooser.exact(table, memoryOf(table), after, at, deadline));
+    }
+
+    @Override
+    public CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline) {
+        return progress(tableId, deadline).thenApplyAsync(TableProgress::toWatermarks, executor);
+    }
+
+    public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
+        return tables.byId(tableId, deadline)
+                .thenCompose(table -> ProgressCollector.collect(
+                        fanout, router, table, memoryOf(table), chooser.floorNow(table.definition()), deadline));
+    }
+
+    /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */
+    public CompletableFuture<Void> awaitChange(TableProgress seen, Deadline deadline) {
+        CompletableFuture<Void> changed = new CompletableFuture<>();
+        var change = new StageProtocol.Change(seen.table().definition().id(), deadline.remainingMillis());
+        fanout.ask(StageProtocol.CHANGE, change, seen.changeCounts(), deadline)
+                .values()
+                .forEach(news -> news.whenComplete((_, _) -> changed.complete(null)));
+        return changed.completeOnTimeout(null, deadline.remainingMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Completes once the stage has passed every position in the tokens. It depends on their partitions alone. */
+    public CompletableFuture<Void> await(List<Token> tokens, String stageName, Access access, Deadline deadline) {
+        CompletableFuture<Void> all = new CompletableFuture<>();
+        CompletableFuture<?>[] each = TokenMarks.tablesOf(tokens).stream()
+                .map(tableId -> tables.ofToken(tableId, deadline)
+                        .thenCompose(table -> {
+                            requireAnyRight(access, table.definition());
+                            return await(
+                                    table.definition(), TokenMarks.in(table.definition(), tokens), stageName, deadline);
+                        })
+                        .whenComplete((_, failure) -> {
+                            if (failure != null) {
+                                all.completeExceptionally(failure);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(each).thenRun(() -> all.complete(null));
+        return all;
+    }
+
+    /** Says how far the tokens have got, without waiting for any stage or hurrying one. */
+    public List<CompletableFuture<TokenProgress>> progressOf(List<Token> tokens, Access access, Deadline deadline) {
+        return TokenMarks.tablesOf(tokens).stream()
+                .map(tableId -> tables.ofToken(tableId, deadline).thenCompose(table -> {
+                    requireAnyRight(access, table.definition());
+                    List<Token.Mark> marks = TokenMarks.in(table.definition(), tokens);
+                    // The figures come first: a row that is lost after the check would seem passed by any later figure.
+                    return progress(tableId, deadline)
+                            .thenCompose(progress -> await(table.definition(), marks, Stage.ACCEPTED.name(), deadline)
+                                    .thenApply(_ -> TokenProgress.of(progress, marks)));
+                }))
+                .toList();
+    }
+
+    /** Both readers and writers of a table may know how far it has got. */
+    public static void requireAnyRight(Access access, TableDefinition table) {
+        if (!access.allows(Access.Right.WRITE, table)) {
+            access.require(Access.Right.READ, table);
+        }
+    }
+
+    private CompletableFuture<Void> await(
+            TableDefinition table, List<Token.Mark> marks, String stageName, Deadline deadline) {
+        Stage stage = stageOf(table, stageName);
+        // A view that is dropped meanwhile ends the wait.
+        Round<Token.Mark> round = StageProtocol.awaiting(
+                fanout,
+                table.id(),
+                () -> stageOf(cluster.state().table(table.id()).definition(), stageName),
+                deadline);
+        return router.askInRounds(table.id(), marks, Token.Mark::partition, deadline, round)
+                .thenAccept(missing -> {
+                    if (!missing.isEmpty()) {
+                        throw new TidewaterException(
+                                ErrorCode.TIMEOUT,
+                                "Stage %s of table %s did not reach the token in time; still waiting on partition %s"
+                                        .formatted(
+                                                stage.name(),
+                                                table.name(),
+                                                missing.stream()
+                                                        .limit(5)
+                                                        .map(mark -> Integer.toString(mark.partition()))
+                                                        .collect(Collectors.joining(
+                                                                ", ", "", missing.size() > 5 ? " and more" : ""))));
+                    }
+                });
+    }
+
+    private static Stage stageOf(TableDefinition table, String name) {
+        return Stage.find(table, name)
+                .orElseThrow(() -> new TidewaterException(
+                        name.contains(":") ? ErrorCode.NOT_FOUND : ErrorCode.INVALID_REQUEST,
+                        "Table %s has no stage '%s'; it has %s"
+                                .formatted(
+                                        table.name(),
+                                        name,
+                                        Stage.allOf(table).stream()
+                                                .map(Stage::name)
+                                                .collect(Collectors.joining(", ")))));
+    }
+
+    /** The asking node may have heard of a table before this one, and will ask again. */
+    private TableDefinition known(long tableId) {
+        TablePlacement table = cluster.state().tables().get(tableId);
+        if (table == null) {
+            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know table %d".formatted(tableId));
+        }
+        return table.definition();
+    }
+
+    private TableMemory memoryOf(TablePlacement table) {
+        return memories.computeIfAbsent(
+                table.definition().id(), _ -> new TableMemory(table.definition().partitionCount()));
+    }
+}

@@ -1,0 +1,90 @@
+package io.tidewater.cuts;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.Watermarks;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every stage of one table, as collected from its leaders.
+ *
+ * @param changeCounts by leader, what to pass to {@link Stages#awaitChange}
+ */
+public record TableProgress(
+        TablePlacement table, List<OfStage> stages, long retentionFloorMicros, Map<String, Long> changeCounts) {
+    /** A partition is named as behind once it lags by this much. */
+    private static final int BEHIND_MILLIS = 1_000;
+    /** Rows become durable in batches, so that stage lags by seconds when all is well. */
+    private static final int DURABLE_BEHIND_MILLIS = 30_000;
+
+    /**
+     * One stage, by partition.
+     *
+     * @param positions {@code Watermarks.UNPROVEN} where there is no figure
+     * @param reasons what the stage says holds it up; empty or null if nothing does
+     */
+    public record OfStage(
+            Stage stage,
+            long[] positions,
+            int[] lagMillis,
+            @Nullable String[] reasons) {}
+
+    public Watermarks toWatermarks() {
+        Map<String, Watermarks.Stage> byName = new LinkedHashMap<>();
+        stages.forEach(stage ->
+                byName.put(stage.stage().name(), new Watermarks.Stage(token(stage), stage.positions(), behind(stage))));
+        return new Watermarks(byName);
+    }
+
+    /** Why a partition counts as behind, or null if it does not. */
+    public @Nullable String whyBehind(OfStage stage, int partition) {
+        String given = Objects.requireNonNullElse(stage.reasons()[partition], "");
+        boolean durable = stage.stage().equals(Stage.DURABLE);
+        if (stage.positions()[partition] == Watermarks.UNPROVEN) {
+            return !given.isEmpty()
+                    ? given
+                    : durable
+                            ? "its leader has not learned the current catalog version yet"
+                            : "it is catching up on its leader";
+        }
+        if (stage.lagMillis()[partition] < (durable && given.isEmpty() ? DURABLE_BEHIND_MILLIS : BEHIND_MILLIS)) {
+            return null;
+        }
+        return !given.isEmpty()
+                ? given
+                : "node %s is slow to %s"
+                        .formatted(table.leader(partition), durable ? "seal and commit" : "process new rows");
+    }
+
+    private @Nullable Token token(OfStage stage) {
+        TableDefinition definition = table.definition();
+        return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
+                ? null
+                : Token.of(List.of(new Cut(
+                        definition.id(), stage.positions(), definition.schema().version(), retentionFloorMicros)));
+    }
+
+    private List<Laggard> behind(OfStage stage) {
+        List<Laggard> laggards = new ArrayList<>();
+        for (int partition = 0; partition < stage.positions().length; partition++) {
+            String reason = whyBehind(stage, partition);
+            if (reason != null) {
+                laggards.add(new Laggard(table.definition().name(), partition, stage.lagMillis()[partition], reason));
+            }
+        }
+        laggards.sort(Comparator.<Laggard, Boolean>comparing(
+                        laggard -> stage.positions()[laggard.partition()] != Watermarks.UNPROVEN)
+                .thenComparing(Comparator.comparingLong(Laggard::lagMillis).reversed()));
+        return laggards;
+    }
+}

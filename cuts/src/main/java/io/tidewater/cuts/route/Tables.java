@@ -1,0 +1,91 @@
+package io.tidewater.cuts.route;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Looks tables up in this node's picture of the cluster, and asks the controller before it calls one unknown. */
+public final class Tables {
+    /** Without the controller's quorum, this node's picture is the best there is. */
+    static final long REFRESH_MILLIS = 1_000;
+
+    private final Cluster cluster;
+    private final Pauses pauses;
+
+    public Tables(Cluster cluster, Pauses pauses) {
+        this.cluster = cluster;
+        this.pauses = pauses;
+    }
+
+    public CompletableFuture<TablePlacement> byName(String name, Deadline deadline) {
+        return pauses.caughtUp()
+                .thenCompose(_ -> find(state -> state.findTable(name), "There is no table named " + name, deadline));
+    }
+
+    public CompletableFuture<TablePlacement> byId(long tableId, Deadline deadline) {
+        return find(
+                state -> Optional.ofNullable(state.tables().get(tableId)),
+                "No table has ID " + tableId + "; it may have been dropped",
+                deadline);
+    }
+
+    /**
+     * The table with this version of its schema, which a cut or a write may use before this node has heard of it. If the
+     * controller does not know that version either, the table is returned as it is.
+     */
+    public CompletableFuture<TablePlacement> withSchema(long tableId, int schemaVersion, Deadline deadline) {
+        return byId(tableId, deadline)
+                .thenCompose(known -> known.definition().schema().version() >= schemaVersion
+                        ? CompletableFuture.completedFuture(known)
+                        : cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
+                            if (failure != null) {
+                                throw new TidewaterException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "This node may have missed a change to the table and cannot reach the controller",
+                                        failure);
+                            }
+                            return fresh.table(tableId);
+                        }));
+    }
+
+    /** By ID if there is one, so that a namesake is never taken for the table that was meant. */
+    public CompletableFuture<TablePlacement> byNameOrId(String name, @Nullable Long tableId, Deadline deadline) {
+        return tableId == null ? byName(name, deadline) : byId(tableId, deadline);
+    }
+
+    /** The table that a token names. */
+    public CompletableFuture<TablePlacement> ofToken(long tableId, Deadline deadline) {
+        return byId(tableId, deadline).exceptionally(failure -> {
+            TidewaterException cause = TidewaterException.from(failure);
+            throw cause.code() == ErrorCode.NOT_FOUND
+                    ? new TidewaterException(
+                            ErrorCode.INVALID_TOKEN,
+                            "The token's table has been dropped, or belongs to another cluster")
+                    : cause;
+        });
+    }
+
+    private CompletableFuture<TablePlacement> find(
+            Function<ClusterState, Optional<TablePlacement>> lookUp, String otherwise, Deadline deadline) {
+        Optional<TablePlacement> known = lookUp.apply(cluster.state());
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known.get());
+        }
+        return cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
+            Optional<TablePlacement> found = lookUp.apply(failure == null ? fresh : cluster.state());
+            return found.orElseThrow(() -> failure == null
+                    ? new TidewaterException(ErrorCode.NOT_FOUND, otherwise)
+                    : new TidewaterException(
+                            ErrorCode.UNAVAILABLE,
+                            "This node does not know the table and cannot reach the controller",
+                            failure));
+        });
+    }
+}

@@ -1,0 +1,238 @@
+package io.tidewater.derived;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.build.DerivationState;
+import io.tidewater.derived.build.Keeper;
+import io.tidewater.derived.node.Duty;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.PieceServer;
+import io.tidewater.derived.store.Listing;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Manifests;
+import io.tidewater.derived.store.Owners;
+import io.tidewater.derived.store.SavedPieces;
+import io.tidewater.derived.store.StageId;
+import io.tidewater.derived.store.Sweeper;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link Derivation} on this node for each view and index that the cluster defines. */
+public final class StageService implements DerivedStages, AutoCloseable {
+    private static final long SWEEP_DELAY_MILLIS = 1_000;
+    private static final long TRIM_MILLIS = 60_000;
+
+    /** Unsaved pieces may take this part of the node's memory. Beyond it they go to files. */
+    private static final int MEMORY_DIVISOR = 8;
+
+    /** @param stages by the ID of their definition */
+    private record Table(TablePlacement placement, Map<Long, Derivation> stages) {}
+
+    private final Neighbours parts;
+    private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
+    private final Workers workers = new Workers();
+    private final Keeper.Shared shared;
+    private final PieceReader reader;
+    private final Sweeper sweeper;
+    private final Duty sweeping;
+    private final Duty trimming;
+    private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
+
+    private volatile Map<Long, Table> tables = Map.of();
+    private ClusterState applied = ClusterState.UNKNOWN;
+    private boolean isSweeper;
+    private boolean closed;
+
+    /** @param bindings names a table's views and indexes. It must not block */
+    public StageService(Neighbours parts, Function<TableDefinition, List<PieceKind.Binding>> bindings) {
+        this.parts = parts;
+        this.bindings = bindings;
+        Semaphore largeMerges = new Semaphore(Math.max(1, parts.node().cores() / 4), true);
+        Slabs slabs = new Slabs(parts.node().memoryBytes() / MEMORY_DIVISOR);
+        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, largeMerges);
+        this.trimming =
+                new Duty("Freeing the memory of pieces", workers, TRIM_MILLIS, () -> slabs.trim() ? 0 : Duty.SLEEP);
+        this.reader = new PieceReader(parts, this::find);
+        long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
+        this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
+        this.sweeping = new Duty("Deleting dropped views and indexes", workers, 0, sweeper);
+    }
+
+    /** Begins to serve and to follow the cluster. It does not wait. */
+    public void start() {
+        Peers peers = parts.node().peers();
+        peers.serve(Manifests.COMMIT, (commit, _) -> require(commit.stage()).accept(commit.edit()));
+        peers.serve(Manifests.KNOWN, (id, _) -> CompletableFuture.completedFuture(known(id)));
+        new PieceServer(parts, this::require, shared.saved(), workers).serve();
+        parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wakeFollower));
+        parts.catalog().onVersion(tableId -> eachStage(tableId, Derivation::catalogChanged));
+        parts.cluster().subscribe(this::apply);
+    }
+
+    public PieceReader reader() {
+        return reader;
+    }
+
+    @Override
+    public @Nullable Progress progress(long tableId, long stageId) {
+        Derivation stage = stagesOf(tableId).get(stageId);
+        return stage == null ? null : stage.progress();
+    }
+
+    @Override
+    public void onProgress(LongConsumer listener) {
+        listeners.add(listener);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An unchanged table is the same object.
+    private synchronized void apply(ClusterState state) {
+        if (closed) {
+            return;
+        }
+        Map<Long, Table> before = tables;
+        Map<Long, Table> now = new HashMap<>();
+        state.tables().forEach((id, placement) -> now.put(id, update(before.get(id), placement)));
+        tables = now;
+        boolean dropped = false;
+        for (Table old : before.values()) {
+            Map<Long, Derivation> kept = stagesOf(old.placement.definition().id());
+            for (Derivation stage : old.stages.values()) {
+                if (!kept.containsValue(stage)) {
+                    stage.close();
+                    workers.runSoon(() -> stage.state().manifest().pieces().forEach(shared.saved()::forget));
+                    sweeper.expectLateUploads();
+                    dropped = true;
+                }
+            }
+        }
+        now.forEach((id, table) -> {
+            if (table != before.get(id) || state.incarnation() != applied.incarnation()) {
+                table.stages.values().forEach(stage -> stage.follow(table.placement, state.incarnation()));
+            }
+        });
+        applied = state;
+        sweepIfDue(state, dropped);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // States share the parts that have not changed.
+    private Table update(@Nullable Table old, TablePlacement placement) {
+        if (old != null && old.placement == placement) {
+            return old;
+        }
+        TableDefinition table = placement.definition();
+        if (old != null && old.placement.definition().revision() == table.revision()) {
+            return new Table(placement, old.stages);
+        }
+        Map<Long, Derivation> stages = new HashMap<>();
+        for (PieceKind.Binding binding : bindings.apply(table)) {
+            Derivation stage = old == null ? null : old.stages.get(binding.id());
+            if (stage == null || stage.id().storageId() != binding.storageId()) {
+                long[] reached = stage == null
+                        ? new long[table.partitionCount()]
+                        : stage.state().reached();
+                Runnable announce = () -> {
+                    trimming.wake();
+                    listeners.forEach(listener -> listener.accept(table.id()));
+                };
+                stage = new Derivation(table.id(), binding, reached, shared, workers, announce);
+            }
+            stages.put(binding.id(), stage);
+        }
+        return new Table(placement, stages);
+    }
+
+    /** One node sweeps: after a drop, and when it takes the duty over, since its predecessor may not have finished. */
+    private void sweepIfDue(ClusterState state, boolean dropped) {
+        String self = parts.node().nodeId();
+        boolean wasSweeper = isSweeper;
+        isSweeper = Owners.of(state, Set.of(), self).running().stream()
+                .min(String::compareTo)
+                .equals(Optional.of(self));
+        if (isSweeper && (dropped || !wasSweeper)) {
+            sweeping.wakeAfter(SWEEP_DELAY_MILLIS);
+        }
+    }
+
+    private boolean isDefined(ClusterState state, StageId id) {
+        TablePlacement table = state.tables().get(id.tableId());
+        return table != null
+                && bindings.apply(table.definition()).stream().anyMatch(stage -> stage.storageId() == id.storageId());
+    }
+
+    private Map<Long, Derivation> stagesOf(long tableId) {
+        Table table = tables.get(tableId);
+        return table == null ? Map.of() : table.stages;
+    }
+
+    private void eachStage(long tableId, Consumer<Derivation> action) {
+        stagesOf(tableId).values().forEach(action);
+    }
+
+    private @Nullable Derivation find(StageId id) {
+        for (Derivation stage : stagesOf(id.tableId()).values()) {
+            if (stage.id().equals(id)) {
+                return stage;
+            }
+        }
+        return null;
+    }
+
+    private Derivation require(StageId id) {
+        Derivation stage = find(id);
+        if (stage == null) {
+            throw notHere();
+        }
+        return stage;
+    }
+
+    private Manifest known(StageId id) {
+        DerivationState state = require(id).state();
+        if (!state.isLoaded()) {
+            throw notHere();
+        }
+        return state.manifest();
+    }
+
+    private TidewaterException notHere() {
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE,
+                "Node %s has not loaded this view or index"
+                        .formatted(parts.node().nodeId()));
+    }
+
+    /** Unsaved pieces are let go: the partitions' next leaders make them again. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+            tables.values().forEach(table -> table.stages.values().forEach(Derivation::close));
+            tables = Map.of();
+        }
+        sweeping.close();
+        trimming.close();
+        workers.close();
+        shared.saved().close();
+        shared.slabs().close();
+    }
+}

@@ -1,0 +1,319 @@
+package io.tidewater.derived.build;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.node.Duty;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.store.Collector;
+import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Listing;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Manifests;
+import io.tidewater.derived.store.StageId;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One view or index on this node: its state, and the duties that work on it. Any thread may call. */
+public final class Derivation implements CatchUp.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
+    private static final long UPKEEP_MILLIS = 500;
+    /** Enough for a seal, a commit and a save. */
+    private static final long HANDOVER_MILLIS = 5_000;
+
+    /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
+    private static final long STUCK_MILLIS = 2_000;
+
+    /** A manifest grows with the cluster, so a coordinator fetches one no more often than this unless a plan has failed. */
+    private static final long REFRESH_MILLIS = 5_000;
+
+    private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
+
+    private final StageId id;
+    private final String name;
+    private final Marks marks = new Marks(TimeUnit.MILLISECONDS.toNanos(STUCK_MILLIS));
+    private final PieceKind kind;
+    private final Neighbours parts;
+    private final Runnable onAdvance;
+    private final DerivationState state;
+    private final Manifests manifests;
+    private final LiveBuilder follower;
+    private final CatchUp catchUp;
+    private final LongAdder catchUps;
+    private final LongAdder waits;
+    private final long deleteAfterMillis;
+
+    private final Duty loading;
+    private final Duty refreshing;
+    private final Duty marking;
+    private final Duty following;
+    private final Duty catchingUp;
+    private final Duty shortening;
+    private final Duty saving;
+    private final Duty merging;
+    private final Duty collecting;
+
+    private volatile boolean isCommitter;
+    private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
+    private volatile String betterInformedNode = "";
+
+    /** @param reachedBefore by partition, progress that was reported before and must not be taken back */
+    public Derivation(
+            long tableId,
+            PieceKind.Binding binding,
+            long[] reachedBefore,
+            Keeper.Shared shared,
+            Workers workers,
+            Runnable onAdvance) {
+        this.id = new StageId(tableId, binding.storageId());
+        this.kind = binding.kind();
+        this.parts = shared.parts();
+        this.onAdvance = onAdvance;
+        long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
+        this.state = new DerivationState(
+                reachedBefore, workers::runSoon, TimeUnit.MILLISECONDS.toNanos(Math.min(HANDOVER_MILLIS, saveMillis)));
+        this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
+        this.catchUps = parts.node()
+                .metrics()
+                .counter(
+                        "piece_catch_ups_total", "Times that a view or search index could not go on from the hot tier");
+        this.waits = parts.node()
+                .metrics()
+                .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
+        this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
+        PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
+        History history = new History(kind, maker, parts);
+        this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
+        this.follower = new LiveBuilder(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);
+        Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
+        Collector collector =
+                new Collector(id, new Listing(parts.store()), state::manifest, this::commit, deleteAfterMillis);
+
+        this.name = binding.stageName();
+        long stepMillis = parts.node().settings().get(StageSettings.STEP);
+        long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
+        this.loading = new Duty("Loading " + name, workers, 0, this::load);
+        this.refreshing = new Duty("Refreshing " + name, workers, Math.min(REFRESH_MILLIS, saveMillis), this::refresh);
+        this.marking = new Duty("Marking a step of " + name, workers, stepMillis, this::mark);
+        this.following = new Duty("Updating " + name, workers, 0, follower);
+        this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
+        this.shortening = new Duty("Merging new pieces of " + name, workers, upkeepMillis, keeper::shortenChain);
+        this.saving = new Duty("Saving " + name, workers, upkeepMillis, () -> save(keeper));
+        this.merging = new Duty("Merging saved pieces of " + name, workers, upkeepMillis, keeper::mergeSaved);
+        this.collecting = new Duty("Deleting old pieces of " + name, workers, deleteAfterMillis, collector);
+    }
+
+    public StageId id() {
+        return id;
+    }
+
+    public PieceKind kind() {
+        return kind;
+    }
+
+    public DerivationState state() {
+        return state;
+    }
+
+    public TableDefinition table() {
+        return parts.cluster().state().table(id.tableId()).definition();
+    }
+
+    /** Those that this node wrote, oldest first. Every read may ask, so they are picked out once for each manifest. */
+    public List<Manifest.Entry> ownPieces(Manifest manifest) {
+        OwnPieces known = ownPieces;
+        if (known.manifestVersion != manifest.version()) {
+            String self = parts.node().nodeId();
+            known = new OwnPieces(
+                    manifest.version(),
+                    manifest.pieces().stream()
+                            .filter(piece -> piece.writer().equals(self))
+                            .toList());
+            ownPieces = known;
+        }
+        return known.pieces;
+    }
+
+    private long mark() {
+        if (state.isLoaded()) {
+            marks.add(parts.hotTier().ledPositions(id.tableId()));
+            following.wake();
+        }
+        return Duty.SLEEP;
+    }
+
+    /**
+     * If the stage is some steps behind these ranges, waits until it has taken them. Otherwise every read would do the
+     * same work for itself, with the CPU that the stage needs.
+     */
+    public void awaitSteps(PositionRanges tail, Deadline deadline) {
+        if (marks.size() > 1 && following.failure().isEmpty() && !tail.liesWithin(state.ends())) {
+            waits.increment();
+            try {
+                marks.awaitAllButNewest(deadline);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw TidewaterException.from(e);
+            }
+        }
+    }
+
+    /** Called with each new placement of the table, the first of which starts the stage. */
+    public void follow(TablePlacement placement, long incarnation) {
+        String self = parts.node().nodeId();
+        if (state.follow(placement.assignments(), incarnation, self, System.nanoTime()) || !state.isLoaded()) {
+            loading.wake();
+        }
+        if (state.isHandingOver()) {
+            saving.wake();
+        }
+        boolean wasCommitter = isCommitter;
+        isCommitter = placement.committer().equals(self);
+        if (isCommitter && !wasCommitter) {
+            collecting.wakeAfter(deleteAfterMillis);
+        }
+        marking.wake();
+    }
+
+    /** More rows are durable, or the retention floor has risen. */
+    public void catalogChanged() {
+        saving.wake();
+        merging.wake();
+    }
+
+    public DerivedStages.Progress progress() {
+        long[] positions = state.reached();
+        long[] replicated = parts.hotTier().ledPositions(id.tableId());
+        for (int partition = 0; partition < Math.min(positions.length, replicated.length); partition++) {
+            if (replicated[partition] >= 0) {
+                positions[partition] = Math.min(positions[partition], replicated[partition]);
+            }
+        }
+        String reason = Stream.of(
+                        state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.failure()).strip(),
+                        following.failure(),
+                        catchUp.reason().isEmpty() ? follower.reason() : catchUp.reason(),
+                        catchingUp.failure())
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining("; "));
+        return new DerivedStages.Progress(positions, reason);
+    }
+
+    void learn(Manifest manifest) {
+        if (state.learn(manifest)) {
+            marking.wake();
+            merging.wake();
+            onAdvance.run();
+        }
+    }
+
+    /** Fetches a node's manifest, which has this version or a later one, unless another read has done so. */
+    public void learnFrom(String node, long version, Deadline deadline) {
+        try {
+            if (state.manifest().version() < version) {
+                learn(manifests.knownBy(node, deadline));
+            }
+        } catch (TidewaterException e) {
+            reloadSoon();
+        }
+    }
+
+    public void learnSoonFrom(String node) {
+        betterInformedNode = node;
+        refreshing.wake();
+    }
+
+    private long refresh() {
+        learnFrom(betterInformedNode, Long.MAX_VALUE, PieceMaker.workDeadline());
+        return Duty.SLEEP;
+    }
+
+    public CompletableFuture<Manifest> accept(Edit edit) {
+        return manifests.accept(edit);
+    }
+
+    public Manifest commit(Edit edit) {
+        Manifest result = manifests.commit(edit);
+        learn(result);
+        return result;
+    }
+
+    private void committedHere(Manifest manifest) {
+        learn(manifest);
+        collecting.wakeAfter(deleteAfterMillis);
+    }
+
+    private long save(Keeper keeper) throws IOException {
+        boolean wasHandingOver = state.isHandingOver();
+        if (state.dropStale(System.nanoTime())) {
+            marking.wake();
+        }
+        if (wasHandingOver) {
+            // No event marks the end of a handover, and the chain is not shortened until then.
+            saving.wake();
+            shortening.wake();
+        }
+        return keeper.save();
+    }
+
+    public void reloadSoon() {
+        loading.wake();
+    }
+
+    private long load() {
+        learn(manifests.load());
+        return Duty.SLEEP;
+    }
+
+    @Override
+    public void reloadManifest() {
+        try {
+            load();
+        } catch (TidewaterException e) {
+            // An older manifest is as true as the newest, and only saves less work.
+            loading.wake();
+        }
+    }
+
+    @Override
+    public void append(Piece piece) {
+        state.append(piece, System.nanoTime());
+        onAdvance.run();
+        shortening.wake();
+        saving.wake();
+    }
+
+    @Override
+    public void wakeCatchUp() {
+        catchUps.increment();
+        LOG.info("{} goes on with some partitions apart, as their rows are not in the hot tier or have failed", name);
+        catchingUp.wake();
+    }
+
+    @Override
+    public void wakeFollower() {
+        marking.wake();
+    }
+
+    @Override
+    public void close() {
+        List.of(loading, refreshing, marking, following, catchingUp, shortening, saving, merging, collecting)
+                .forEach(Duty::close);
+        manifests.close();
+        state.close();
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidewater.derived.build;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the rows of partitions that this node leads from whichever tier has them. Calls block, on the store too. */
+final class History {
+    private static final long CATALOG_MILLIS = 5_000;
+    private static final String RUNS = """
+            SELECT _partition, min(_position) AS low, max(_position) AS high
+            FROM raw GROUP BY _partition, _position >> 32""";
+    private static final String JOINED_RUNS = """
+            SELECT _partition, min(low) - 1, max(high) FROM runs GROUP BY _partition, low >> 32 ORDER BY 1, 2""";
+
+    private final PieceKind kind;
+    private final PieceMaker maker;
+    private final Neighbours parts;
+
+    History(PieceKind kind, PieceMaker maker, Neighbours parts) {
+        this.kind = kind;
+        this.maker = maker;
+        this.parts = parts;
+    }
+
+    /** Finds the first and last row of each epoch in the ranges. */
+    Backlog survey(PositionRanges ranges) {
+        TableDefinition table = maker.table();
+        ScanRequest request = new ScanRequest(
+                cutThrough(ranges, table),
+                ranges,
+                List.of(Column.PARTITION, Column.POSITION),
+                List.of(),
+                new ScanRequest.Fragment("raw", Statement.of(RUNS)));
+        Deadline deadline = PieceMaker.workDeadline();
+        PositionRanges.Builder rows = new PositionRanges.Builder();
+        try (BatchStream runs = parts.scans().scanLocally(request, deadline)) {
+            Statement joined = new Statement(JOINED_RUNS, List.of(), Map.of("runs", new Input.Stream(runs)));
+            for (ColumnBatch batch : parts.engine().run(joined, deadline).drain()) {
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    rows.add(
+                            batch.column(0).intAt(row),
+                            batch.column(1).longAt(row),
+                            batch.column(2).longAt(row));
+                }
+            }
+        }
+        return new Backlog(ranges, rows.build());
+    }
+
+    Piece build(PositionRanges ranges) throws IOException {
+        TableDefinition table = maker.table();
+        Cut cut = cutThrough(ranges, table);
+        ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
+        try (BatchStream rows = parts.scans().scanLocally(request, PieceMaker.workDeadline())) {
+            return maker.build(new Input.Stream(rows), ranges, cut.retentionFloorMicros(), table);
+        }
+    }
+
+    /** The floor below which the catalog may have removed rows, and so below which no cut can be read in full. */
+    long retentionFloorMicros(long tableId) {
+        Deadline deadline = Deadline.afterMillis(CATALOG_MILLIS);
+        try (TableVersion version = deadline.await(parts.catalog().pin(tableId, deadline))) {
+            return version.retentionFloorMicros();
+        }
+    }
+
+    private Cut cutThrough(PositionRanges ranges, TableDefinition table) {
+        long[] positions = new long[table.partitionCount()];
+        for (int range = 0; range < ranges.size(); range++) {
+            positions[ranges.partition(range)] = ranges.through(range);
+        }
+        return new Cut(table.id(), positions, table.schema().version(), retentionFloorMicros(table.id()));
+    }
+}

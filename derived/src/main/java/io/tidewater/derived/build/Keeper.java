@@ -1,0 +1,223 @@
+package io.tidewater.derived.build;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.node.Duty;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.Slabs;
+import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Owners;
+import io.tidewater.derived.store.SavedPieces;
+import io.tidewater.derived.store.StageId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges and saves one stage's pieces on this node. Its three tasks run apart, so a slow store or a long merge of saved
+ * pieces does not keep the chain from being shortened.
+ *
+ * <p>A piece is uploaded before the manifest names it, and nothing is deleted here: after a crash or an unknown outcome,
+ * the {@code Collector} finds what was left over.
+ */
+public final class Keeper {
+    private static final long SETTLE_MILLIS = 1_000;
+
+    /** What a keeper shares with the stages beside it. */
+    public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Semaphore largeMerges) {}
+
+    private final StageId id;
+    private final PieceKind kind;
+    private final Neighbours parts;
+    private final SavedPieces saved;
+    private final Semaphore largeMerges;
+    private final DerivationState state;
+    private final PieceMaker maker;
+    private final History history;
+    private final Consumer<Edit> commit;
+    private final long settleMillis;
+    private final MergePolicy policy;
+
+    /** The links that are being saved, which must not be merged with others meanwhile. Guarded by this. */
+    private List<Chain.Link> saving = List.of();
+
+    Keeper(
+            StageId id,
+            PieceKind kind,
+            Shared shared,
+            DerivationState state,
+            PieceMaker maker,
+            History history,
+            Consumer<Edit> commit) {
+        this.id = id;
+        this.kind = kind;
+        this.parts = shared.parts;
+        this.saved = shared.saved;
+        this.largeMerges = shared.largeMerges;
+        this.state = state;
+        this.maker = maker;
+        this.history = history;
+        this.commit = commit;
+        long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
+        this.settleMillis = Math.min(SETTLE_MILLIS, saveMillis);
+        this.policy = new MergePolicy(
+                TimeUnit.MILLISECONDS.toNanos(settleMillis),
+                TimeUnit.MILLISECONDS.toNanos(saveMillis),
+                kind.limits().fullBytes(),
+                kind.limits().longChain());
+    }
+
+    synchronized long shortenChain() throws IOException {
+        // A piece with rows from before and after a leader's move could not be handed over.
+        while (!state.isHandingOver()) {
+            List<Chain.Link> links = new ArrayList<>(state.links());
+            links.removeAll(saving);
+            List<Chain.Link> run = policy.toMergeUnsaved(links, durable(), System.nanoTime());
+            Piece merged = run.isEmpty() ? null : merge(run, false);
+            if (merged == null) {
+                return Duty.SLEEP;
+            }
+            state.replace(run, merged);
+        }
+        return Duty.SLEEP;
+    }
+
+    /** Saves only durable rows: a restore from the store loses the others, and a piece could not give them up. */
+    long save() throws IOException {
+        List<Chain.Link> run = beginSaving();
+        try {
+            if (run.isEmpty()) {
+                // Rows that are not durable yet need no polling: a new catalog version wakes this.
+                return policy.hasDurableStart(state.links(), durable()) ? settleMillis : Duty.SLEEP;
+            }
+            try (Piece piece = merge(run, true)) {
+                if (piece != null) {
+                    commit.accept(new Edit.Append(piece.ranges(), upload(piece), piece.floorMicros()));
+                }
+            }
+            return 0;
+        } finally {
+            endSaving();
+        }
+    }
+
+    private synchronized List<Chain.Link> beginSaving() {
+        DerivationState.Savable savable = state.savable();
+        List<Chain.Link> due = savable.urgent().isEmpty()
+                ? policy.toSave(savable.all(), durable(), System.nanoTime())
+                : policy.withoutWaiting().toSave(savable.urgent(), durable(), System.nanoTime());
+        saving = parts.store().isKnownDown() ? List.of() : due;
+        return saving;
+    }
+
+    private synchronized void endSaving() {
+        saving = List.of();
+    }
+
+    /** Null if some of the links have left the chain. */
+    private @Nullable Piece merge(List<Chain.Link> run, boolean isForStore) throws IOException {
+        List<Piece> pieces = state.retain(run);
+        if (pieces == null) {
+            return null;
+        }
+        try {
+            return pieces.size() == 1 && pieces.getFirst().isStorable()
+                    ? pieces.getFirst().retain()
+                    : maker.merge(pieces, Cut.NO_FLOOR, isForStore);
+        } finally {
+            pieces.forEach(Piece::close);
+        }
+    }
+
+    /** Drops this node's saved pieces that have expired, or else merges some. */
+    long mergeSaved() throws IOException {
+        String self = parts.node().nodeId();
+        Owners owners = Owners.of(parts.cluster().state(), Set.of(), self);
+        List<Manifest.Entry> mine = state.manifest().pieces().stream()
+                .filter(piece -> owners.of(piece).equals(self))
+                .toList();
+        if (mine.isEmpty()) {
+            return Duty.SLEEP;
+        }
+        boolean expires = maker.table().retentionMillis() > 0;
+        long floorMicros = expires ? history.retentionFloorMicros(id.tableId()) : Cut.NO_FLOOR;
+        Expiry expiry = Expiry.of(kind.timeColumn(maker.table()), floorMicros);
+        List<Manifest.Entry> expired =
+                mine.stream().filter(piece -> expiry.removesAll(piece.bounds())).toList();
+        if (!expired.isEmpty()) {
+            replace(expired, null, floorMicros);
+            return 0;
+        }
+        List<Manifest.Entry> inputs = policy.toMergeSaved(mine);
+        if (inputs.isEmpty()) {
+            return Duty.SLEEP;
+        }
+        mergeSaved(inputs, floorMicros);
+        return 0;
+    }
+
+    private void mergeSaved(List<Manifest.Entry> inputs, long floorMicros) throws IOException {
+        List<Piece> pieces = new ArrayList<>();
+        try {
+            for (Manifest.Entry input : inputs) {
+                try {
+                    pieces.add(saved.open(input, PieceMaker.workDeadline()));
+                } catch (TidewaterException e) {
+                    if (e.code() != ErrorCode.NOT_FOUND) {
+                        throw e;
+                    }
+                    // Whether it was lost or another node replaced it, the manifest that comes back no longer names it.
+                    commit.accept(new Edit.Lose(input.key()));
+                    return;
+                }
+            }
+            try (Piece merged = mergeInTurn(pieces, floorMicros)) {
+                replace(inputs, upload(merged), merged.floorMicros());
+            }
+        } finally {
+            pieces.forEach(Piece::close);
+        }
+    }
+
+    private Piece mergeInTurn(List<Piece> pieces, long floorMicros) throws IOException {
+        largeMerges.acquireUninterruptibly();
+        try {
+            return maker.merge(pieces, floorMicros, true);
+        } finally {
+            largeMerges.release();
+        }
+    }
+
+    private Manifest.Entry upload(Piece piece) throws IOException {
+        Manifest.Entry entry =
+                saved.upload(piece, id.newPieceKey(state.manifest().version()));
+        try (Piece cached = saved.open(entry, PieceMaker.workDeadline())) {
+            kind.prepare(cached);
+        } catch (TidewaterException _) {
+            // The cache has no room just now, and the first read will ask again.
+        }
+        return entry;
+    }
+
+    private long @Nullable [] durable() {
+        return parts.catalog().knownBoundary(id.tableId());
+    }
+
+    private void replace(List<Manifest.Entry> inputs, Manifest.@Nullable Entry merged, long floorMicros) {
+        commit.accept(new Edit.Replace(inputs.stream().map(Manifest.Entry::key).toList(), merged, floorMicros));
+        inputs.stream()
+                .filter(input -> !state.manifest().keys().contains(input.key()))
+                .forEach(saved::retire);
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidewater.derived.build;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.PieceWriter;
+import io.tidewater.derived.piece.Slabs;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one stage's pieces, from rows or from other pieces. Any thread may call, and calls block. */
+public final class PieceMaker {
+    private static final long WORK_MILLIS = 600_000;
+
+    private final long tableId;
+    private final PieceKind kind;
+    private final Neighbours parts;
+    private final Slabs slabs;
+    private final LongAdder builtBytes;
+    private final LongAdder mergedBytes;
+
+    PieceMaker(long tableId, PieceKind kind, Neighbours parts, Slabs slabs) {
+        this.slabs = slabs;
+        this.tableId = tableId;
+        this.kind = kind;
+        this.parts = parts;
+        String help = "Bytes of the pieces that views and search indexes have made";
+        this.builtBytes = parts.node().metrics().counter("piece_bytes_total{from=\"rows\"}", help);
+        this.mergedBytes = parts.node().metrics().counter("piece_bytes_total{from=\"pieces\"}", help);
+    }
+
+    static Deadline workDeadline() {
+        return Deadline.afterMillis(WORK_MILLIS);
+    }
+
+    TableDefinition table() {
+        return parts.cluster().state().table(tableId).definition();
+    }
+
+    /** @param rows all those in the ranges, apart from any below the floor; null if there are none */
+    Piece build(@Nullable Input rows, PositionRanges ranges, long floorMicros, TableDefinition table)
+            throws IOException {
+        try (PieceWriter out = writer(table, false)) {
+            if (rows != null) {
+                kind.build(rows, table, out, workDeadline());
+            }
+            Piece piece = out.finish(ranges, floorMicros, table.schema().lastFieldId());
+            builtBytes.add(piece.sizeBytes());
+            return piece;
+        }
+    }
+
+    /** @param floorMicros rows below it may be left out; {@link Cut#NO_FLOOR} keeps all */
+    Piece merge(List<Piece> pieces, long floorMicros, boolean isForStore) throws IOException {
+        TableDefinition table = table();
+        PositionRanges ranges = PositionRanges.EMPTY;
+        long highestFloor = floorMicros;
+        for (Piece piece : pieces) {
+            ranges = ranges.plus(piece.ranges());
+            highestFloor = Math.max(highestFloor, piece.floorMicros());
+            PieceKind.requireKnownField(piece.lastFieldId(), table);
+        }
+        List<Piece> withRows =
+                pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
+        try (PieceWriter out = writer(table, isForStore)) {
+            if (!withRows.isEmpty()) {
+                kind.merge(withRows, Expiry.of(kind.timeColumn(table), floorMicros), out, workDeadline());
+            }
+            Piece piece = out.finish(ranges, highestFloor, table.schema().lastFieldId());
+            mergedBytes.add(piece.sizeBytes());
+            return piece;
+        }
+    }
+
+    private PieceWriter writer(TableDefinition table, boolean isForStore) {
+        return new PieceWriter(kind.pieceColumns(table), parts.cache()::scratchFile, isForStore ? null : slabs);
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidewater.derived.node;
+
+import io.tidewater.spi.node.Setting;
+import java.util.List;
+
+/** The settings of views. Search indexes go by the same ones. */
+public final class StageSettings {
+    public static final Setting<Long> STEP = Setting.millis(
+            "view.step",
+            "100ms",
+            "How often a busy view or search index takes in new rows. Its watermark lags by about this much.");
+    public static final Setting<Long> SAVE_INTERVAL = Setting.millis(
+            "view.save_interval",
+            "10s",
+            "How long a node keeps new pieces of a view or search index before it saves those with durable rows to the store.");
+    public static final Setting<Long> DELETE_AFTER = Setting.millis(
+            "view.delete_after",
+            "45s",
+            "How long a replaced piece of a view or search index stays in the store, at least, for queries that are reading it.");
+    public static final Setting<Long> OPEN_BYTES = Setting.bytes(
+            "view.open_bytes",
+            "64GiB",
+            "How much of the file cache the saved pieces of views and search indexes may hold open between queries. It is at most half of the cache.");
+
+    public static final List<Setting<?>> ALL = List.of(STEP, SAVE_INTERVAL, DELETE_AFTER, OPEN_BYTES);
+
+    private StageSettings() {}
+}

@@ -1,0 +1,131 @@
+package io.tidewater.derived.piece;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.spi.node.Codecs;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** The least and greatest value of each whole-number, date and time column of some rows. */
+public final class Bounds {
+    public static final Bounds UNKNOWN = new Bounds(new long[0]);
+
+    public static final Codec<Bounds> CODEC = Codecs.of(
+            (bounds, out) -> Arrays.stream(bounds.entries).forEach(out.writeInt(bounds.entries.length)::writeLong),
+            in -> {
+                long[] entries = new long[in.readInt()];
+                Arrays.setAll(entries, _ -> in.readLong());
+                return new Bounds(entries);
+            });
+
+    private static final int LOW = 1;
+    private static final int HIGH = 2;
+    private static final int HAS_NULLS = 3;
+    private static final int STRIDE = 4;
+
+    /** Field ID, low, high and 1 if there are nulls, for each column. Low is above high if there are only nulls. */
+    private final long[] entries;
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    private Bounds(long[] entries) {
+        this.entries = entries;
+    }
+
+    @JsonValue
+    long[] entries() {
+        return entries;
+    }
+
+    /** A value of a column that has bounds, in their terms. */
+    public static long valueAt(ColumnVector column, int row) {
+        ColumnType.Kind kind = column.type().kind();
+        return kind == ColumnType.Kind.INTEGER || kind == ColumnType.Kind.DATE ? column.intAt(row) : column.longAt(row);
+    }
+
+    static Bounds of(ColumnBatch block) {
+        long[] entries = new long[STRIDE * block.columnCount()];
+        long[] values = new long[block.rowCount()];
+        int length = 0;
+        for (int index = 0; index < block.columnCount(); index++) {
+            ColumnVector column = block.column(index);
+            if (!Values.isIntegral(column.type())) {
+                continue;
+            }
+            long low = Long.MAX_VALUE;
+            long high = Long.MIN_VALUE;
+            read(column, values);
+            for (int from = 0; from < values.length; from++) {
+                for (int to = column.nextNull(from); from < to; from++) {
+                    low = Math.min(low, values[from]);
+                    high = Math.max(high, values[from]);
+                }
+            }
+            entries[length] = block.fieldId(index);
+            entries[length + LOW] = low;
+            entries[length + HIGH] = high;
+            entries[length + HAS_NULLS] = column.hasNulls() ? 1 : 0;
+            length += STRIDE;
+        }
+        return new Bounds(Arrays.copyOf(entries, length));
+    }
+
+    /** One copy is several times faster than a checked read of each value. */
+    private static void read(ColumnVector column, long[] values) {
+        if (column.type().widthBytes() == Long.BYTES) {
+            MemorySegment.copy(column.bytes(), ColumnBatch.LONG, column.valuesOffset(), values, 0, values.length);
+            return;
+        }
+        int[] narrow = new int[values.length];
+        MemorySegment.copy(column.bytes(), ColumnBatch.INT, column.valuesOffset(), narrow, 0, narrow.length);
+        for (int row = 0; row < narrow.length; row++) {
+            values[row] = narrow[row];
+        }
+    }
+
+    /** The bounds of both sets of rows, which have the same columns. */
+    Bounds union(Bounds other) {
+        long[] both = entries.clone();
+        for (int at = 0; at < both.length; at += STRIDE) {
+            both[at + LOW] = Math.min(both[at + LOW], other.entries[at + LOW]);
+            both[at + HIGH] = Math.max(both[at + HIGH], other.entries[at + HIGH]);
+            both[at + HAS_NULLS] |= other.entries[at + HAS_NULLS];
+        }
+        return new Bounds(both);
+    }
+
+    public long low(int fieldId) {
+        int at = find(fieldId);
+        return at < 0 ? Long.MIN_VALUE : entries[at + LOW];
+    }
+
+    public long high(int fieldId) {
+        int at = find(fieldId);
+        return at < 0 ? Long.MAX_VALUE : entries[at + HIGH];
+    }
+
+    public boolean mayHaveNulls(int fieldId) {
+        int at = find(fieldId);
+        return at < 0 || entries[at + HAS_NULLS] != 0;
+    }
+
+    int[] fieldIds() {
+        return IntStream.range(0, entries.length / STRIDE)
+                .map(column -> (int) entries[STRIDE * column])
+                .toArray();
+    }
+
+    private int find(int fieldId) {
+        for (int at = 0; at < entries.length; at += STRIDE) {
+            if (entries[at] == fieldId) {
+                return at;
+            }
+        }
+        return -1;
+    }
+}

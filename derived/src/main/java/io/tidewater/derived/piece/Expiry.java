@@ -1,0 +1,26 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Cut;
+import io.tidewater.core.schema.Column;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A retention floor as it applies to the rows of pieces. Rows without a time never expire.
+ *
+ * @param lowestKept in the column's own unit: days or microseconds
+ */
+public record Expiry(int fieldId, long lowestKept) {
+    public static final Expiry NONE = new Expiry(0, Long.MIN_VALUE);
+
+    public static Expiry of(@Nullable Column time, long floorMicros) {
+        if (time == null || floorMicros == Cut.NO_FLOOR) {
+            return NONE;
+        }
+        return new Expiry(time.fieldId(), RowFilter.floorOf(time.type(), floorMicros));
+    }
+
+    public boolean removesAll(Bounds bounds) {
+        return bounds.high(fieldId) < lowestKept && !bounds.mayHaveNulls(fieldId);
+    }
+}

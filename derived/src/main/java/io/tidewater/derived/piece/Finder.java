@@ -1,0 +1,20 @@
+package io.tidewater.derived.piece;
+
+/** What a kind of piece does for one read on one node. One thread at a time uses it. */
+public interface Finder {
+    /** Wants every row. */
+    Finder ALL = _ -> Candidates.ALL;
+
+    /** The piece has rows. */
+    Candidates find(Piece piece);
+
+    /** False if nothing within the bounds could still change the answer. */
+    default boolean mayWant(Bounds bounds) {
+        return true;
+    }
+
+    /** What becomes of the selected rows before they are sent. It is asked for once. */
+    default Reduction reduction() {
+        return new Reduction.None();
+    }
+}

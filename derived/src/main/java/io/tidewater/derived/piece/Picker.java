@@ -1,0 +1,180 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.Results;
+import java.lang.foreign.MemorySegment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the selected rows and columns out of blocks. One thread uses it for all the pieces of one read. */
+public final class Picker {
+    /** For fewer than one row in this many, reading each value beats copying the whole column first. */
+    private static final int SPARSE = 24;
+
+    public final Sieve sieve;
+    private final Set<Integer> fieldsRead = new HashSet<>();
+
+    /** The numbers of the rows that are still in the running, unless all are. */
+    private int[] rows = new int[0];
+
+    private int count;
+    private long[] longs = new long[0];
+    private int[] ints = new int[0];
+    private List<Column> filteredColumns = List.of();
+    private @Nullable RowFilter otherFilters;
+
+    public Picker(Selection selection) {
+        sieve = new Sieve(selection);
+        selection.columns().forEach(column -> fieldsRead.add(column.fieldId()));
+        selection.filters().forEach(filter -> fieldsRead.add(filter.fieldId()));
+        fieldsRead.add(selection.expiry().fieldId());
+    }
+
+    boolean reads(int fieldId) {
+        return fieldsRead.contains(fieldId);
+    }
+
+    /** Starts on a block whose first row has this number among the candidates. Returns whether it has any. */
+    public boolean begin(int firstRow, int rowCount, Candidates candidates) {
+        rows = rows.length < rowCount ? new int[rowCount] : rows;
+        count = candidates.collect(firstRow, rowCount, rows);
+        return count > 0;
+    }
+
+    /** Filters apply to the columns as the block has them. One that it lacks was added or dropped since. */
+    public void filter(ColumnBatch block, Bounds bounds) {
+        for (Sieve.Span span : sieve.spans) {
+            int index = count == 0 || span.keepsAll(bounds) ? -1 : block.indexOf(span.fieldId());
+            if (index >= 0 && Values.isIntegral(block.column(index).type())) {
+                narrow(block.column(index), span);
+            }
+        }
+        if (count > 0 && !sieve.others.isEmpty()) {
+            List<Column> columns = Results.storedColumnsOf(block);
+            if (otherFilters == null || !columns.equals(filteredColumns)) {
+                otherFilters = new RowFilter(columns, sieve.others, List.of(), _ -> {});
+                filteredColumns = columns;
+            }
+            count = otherFilters.narrow(block, rows, count);
+        }
+    }
+
+    private void narrow(ColumnVector column, Sieve.Span span) {
+        long[] values = load(column);
+        long low = span.low();
+        long width = span.high() - low;
+        boolean plain = !column.hasNulls() && span.anyOf().length <= 1 && low <= span.high();
+        int kept = 0;
+        for (int index = 0; plain && index < count; index++) {
+            if (Long.compareUnsigned(values[index] - low, width) <= 0) {
+                rows[kept++] = rows[index];
+            }
+        }
+        for (int index = 0; !plain && index < count; index++) {
+            if (column.isNull(rows[index]) ? span.keepsNulls() : span.overlaps(values[index], values[index])) {
+                rows[kept++] = rows[index];
+            }
+        }
+        count = kept;
+    }
+
+    /** Keeps the rows at these positions, which the block must record. */
+    void keepOnly(ColumnBatch block, PositionRanges ranges) {
+        ColumnVector partitions = block.column(block.indexOf(Column.PARTITION.fieldId()));
+        ColumnVector positions = block.column(block.indexOf(Column.POSITION.fieldId()));
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            if (ranges.contains(partitions.intAt(rows[index]), positions.longAt(rows[index]))) {
+                rows[kept++] = rows[index];
+            }
+        }
+        count = kept;
+    }
+
+    /** @param lastFieldId of the table when the block was made */
+    public void copy(ColumnBatch block, int lastFieldId, BatchBuilder out) {
+        for (int column = 0; count > 0 && column < out.columnCount(); column++) {
+            ColumnBuilder into = out.column(column);
+            int index = block.indexOf(into.column().fieldId());
+            if (index >= 0) {
+                copy(block.column(index), into);
+            } else if (into.column().fieldId() > lastFieldId) {
+                into.addNulls(count);
+            } else {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "Column %s was dropped before a piece was made"
+                                .formatted(into.column().name()));
+            }
+        }
+    }
+
+    private void copy(ColumnVector source, ColumnBuilder out) {
+        int widthBytes = source.type().widthBytes();
+        boolean isScattered = count > 4 && count < source.rowCount();
+        if (isScattered
+                && (widthBytes == Integer.BYTES || widthBytes == Long.BYTES)
+                && source.type().equals(out.column().type())) {
+            copyEach(source, load(source), out);
+            return;
+        }
+        for (int first = 0; first < count; ) {
+            int last = first;
+            while (last + 1 < count && rows[last + 1] == rows[last] + 1) {
+                last++;
+            }
+            out.addRows(source, rows[first], rows[last] + 1);
+            first = last + 1;
+        }
+    }
+
+    private void copyEach(ColumnVector source, long[] values, ColumnBuilder out) {
+        boolean isNarrow = source.type().widthBytes() == Integer.BYTES;
+        for (int index = 0; index < count; index++) {
+            if (source.isNull(rows[index])) {
+                out.addNull();
+            } else if (isNarrow) {
+                out.addInt((int) values[index]);
+            } else {
+                out.addLong(values[index]);
+            }
+        }
+    }
+
+    /** The bits of the rows in the running, in their order, from a column of 4 or 8 bytes. */
+    private long[] load(ColumnVector column) {
+        int rowCount = column.rowCount();
+        if (longs.length < rowCount) {
+            longs = new long[rowCount];
+            ints = new int[rowCount];
+        }
+        boolean isNarrow = column.type().widthBytes() == Integer.BYTES;
+        if (count < rowCount / SPARSE) {
+            for (int index = 0; index < count; index++) {
+                longs[index] = isNarrow ? column.intAt(rows[index]) : column.longAt(rows[index]);
+            }
+        } else if (isNarrow) {
+            MemorySegment.copy(column.bytes(), ColumnBatch.INT, column.valuesOffset(), ints, 0, rowCount);
+            for (int index = 0; index < count; index++) {
+                longs[index] = ints[rows[index]];
+            }
+        } else {
+            MemorySegment.copy(column.bytes(), ColumnBatch.LONG, column.valuesOffset(), longs, 0, rowCount);
+            for (int index = 0; count < rowCount && index < count; index++) {
+                longs[index] = longs[rows[index]];
+            }
+        }
+        return longs;
+    }
+}

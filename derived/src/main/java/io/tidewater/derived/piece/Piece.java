@@ -1,0 +1,195 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a view or index made of exactly the rows in some position ranges: immutable, in memory or in a {@link PieceFile}.
+ * Any thread may read it while it holds a reference, which it takes with {@link #retain} and gives up with {@link #close}.
+ */
+public final class Piece implements AutoCloseable {
+    /**
+     * Some of a piece's rows. Rows are numbered through the piece, from 0.
+     *
+     * @param checksums CRC32C of each of the batch's {@link PieceFile#part parts}, in a file
+     */
+    public record Block(long offset, int sizeBytes, int firstRow, int rowCount, Bounds bounds, int[] checksums) {}
+
+    record Section(long offset, long sizeBytes, int checksum) {}
+
+    /**
+     * @param floorMicros rows below this retention floor may be missing
+     * @param lastFieldId of the table when the piece was made: a column up to it that the blocks lack had been dropped
+     */
+    record Footer(
+            PositionRanges ranges,
+            long floorMicros,
+            int lastFieldId,
+            Bounds bounds,
+            List<Block> blocks,
+            Map<String, Section> sections) {}
+
+    /** Where a piece's blocks are. */
+    interface Body {
+        long sizeBytes();
+
+        /** The caller must not look at the values of other fields, which are not checked. */
+        ColumnBatch read(int block, IntPredicate fields);
+
+        boolean isDamaged();
+
+        void free();
+    }
+
+    private record InMemory(List<ColumnBatch> blocks, long sizeBytes, Runnable release) implements Body {
+        @Override
+        public ColumnBatch read(int block, IntPredicate fields) {
+            return blocks.get(block);
+        }
+
+        @Override
+        public boolean isDamaged() {
+            return false;
+        }
+
+        @Override
+        public void free() {
+            release.run();
+        }
+    }
+
+    private final Footer footer;
+    private final Body body;
+    private final BlockBounds blockBounds;
+    private final int rowCount;
+    private final AtomicInteger references = new AtomicInteger(1);
+    private volatile boolean hasUnwritten;
+    private @Nullable Closeable attachment;
+
+    Piece(Footer footer, Body body) {
+        this.footer = footer;
+        this.body = body;
+        this.blockBounds = new BlockBounds(footer.blocks());
+        this.rowCount = footer.blocks().stream().mapToInt(Block::rowCount).sum();
+    }
+
+    /** @param release runs once the blocks are no longer used */
+    static Piece inMemory(Footer footer, List<ColumnBatch> blocks, Runnable release) {
+        long sizeBytes = blocks.stream().mapToLong(ColumnBatch::sizeBytes).sum();
+        return new Piece(footer, new InMemory(blocks, sizeBytes, release));
+    }
+
+    public boolean isDamaged() {
+        return body.isDamaged();
+    }
+
+    public PositionRanges ranges() {
+        return footer.ranges();
+    }
+
+    public long floorMicros() {
+        return footer.floorMicros();
+    }
+
+    public int lastFieldId() {
+        return footer.lastFieldId();
+    }
+
+    public Bounds bounds() {
+        return footer.bounds();
+    }
+
+    BlockBounds blockBounds() {
+        return blockBounds;
+    }
+
+    public long sizeBytes() {
+        return body.sizeBytes();
+    }
+
+    public int rowCount() {
+        return rowCount;
+    }
+
+    public List<Block> blocks() {
+        return footer.blocks();
+    }
+
+    /** Valid only while the caller holds its reference. */
+    public ColumnBatch read(int block) {
+        return body.read(block, _ -> true);
+    }
+
+    /** The caller must not look at the values of other fields, which are not checked. */
+    ColumnBatch read(int block, IntPredicate fields) {
+        return body.read(block, fields);
+    }
+
+    /** Each call checks them all. They are valid only while the caller holds its reference. */
+    public Map<String, MemorySegment> sections() {
+        return body instanceof PieceFile file ? file.sections() : Map.of();
+    }
+
+    /** Something costly that is opened once over the piece's bytes, and closed with it. */
+    public synchronized <T extends Closeable> T attachment(Class<T> type, Function<Piece, T> open) {
+        if (attachment == null) {
+            attachment = open.apply(this);
+        }
+        return type.cast(attachment);
+    }
+
+    synchronized void attachUnwritten(Closeable onHeap) {
+        attachment = onHeap;
+        hasUnwritten = true;
+    }
+
+    /** Whether it is a file, and that is all there is to it. If not, it is saved only by way of a merge. */
+    public boolean isStorable() {
+        return body instanceof PieceFile && !hasUnwritten;
+    }
+
+    /** The piece must be storable. */
+    public void copyTo(Path target) throws IOException {
+        ((PieceFile) body).linkTo(target);
+    }
+
+    /** The caller must know that someone still holds a reference. */
+    public Piece retain() {
+        if (references.getAndIncrement() <= 0) {
+            throw new IllegalStateException("A piece was used after it was freed");
+        }
+        return this;
+    }
+
+    @Override
+    public void close() {
+        if (references.decrementAndGet() == 0) {
+            try {
+                closeAttachment();
+            } finally {
+                body.free();
+            }
+        }
+    }
+
+    private synchronized void closeAttachment() {
+        try {
+            if (attachment != null) {
+                attachment.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

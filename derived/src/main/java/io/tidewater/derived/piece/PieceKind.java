@@ -1,0 +1,67 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All that differs between one view or index and another. Many threads call it at once, and calls may block. */
+public interface PieceKind {
+    /**
+     * Sizes that suit a kind's cost for each row.
+     *
+     * @param liveStepBytes of hot rows in one piece
+     * @param backfillStepRows in one piece that is made from history
+     * @param fullBytes the size that merges of saved pieces aim at
+     * @param tailRows of hot rows that a node goes through for one read
+     * @param longChain beyond this many unsaved pieces, even large ones are merged
+     */
+    record Limits(long liveStepBytes, long backfillStepRows, long fullBytes, long tailRows, int longChain) {}
+
+    /**
+     * One of a table's views or indexes.
+     *
+     * @param id of its definition
+     * @param storageId names its pieces. When it changes they are all made again
+     */
+    record Binding(long id, long storageId, String stageName, PieceKind kind) {}
+
+    /** A piece made under too old a schema would lose the values of a new column for good. */
+    static void requireKnownField(int fieldId, TableDefinition table) {
+        if (fieldId > table.schema().lastFieldId()) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a new column");
+        }
+    }
+
+    Limits limits();
+
+    /** What {@link #build} reads of the table. */
+    List<Column> inputColumns(TableDefinition table);
+
+    /** The columns of a new piece. With {@link Column#POSITION} among them, a cut can use part of a piece. */
+    List<Column> pieceColumns(TableDefinition table);
+
+    /** The column of a piece by which its rows expire, if there is one. */
+    @Nullable
+    Column timeColumn(TableDefinition table);
+
+    void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException;
+
+    /** Writes what {@link #build} would make of all the pieces' rows. It may leave out those that have expired. */
+    void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException;
+
+    /** Does what the first read of a saved piece would otherwise have to wait for. */
+    default void prepare(Piece piece) {}
+
+    Finder finder(Selection selection);
+
+    /** What a finder would find in a piece of these rows, as blocks that outlive them. It may give more of a view's groups. */
+    List<ColumnBatch> select(List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline);
+}

@@ -1,0 +1,31 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.sql.extension.Searches;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which rows and columns of pieces are wanted.
+ *
+ * @param filters on the columns of pieces. Rows that fail one may be left out, or may not
+ * @param rowFilters what those imply for the table's own rows
+ * @param search for an index, what is sought
+ */
+public record Selection(
+        List<Column> columns,
+        List<ColumnFilter> filters,
+        List<ColumnFilter> rowFilters,
+        Expiry expiry,
+        @Nullable Sought search) {
+    /**
+     * The rows that match a search. With a rollup or a ranking, the filters are the query's whole condition, and the
+     * columns include theirs.
+     *
+     * @param rollup if given, its partial rows are sent in place of the hits
+     * @param ranking if given, hits that cannot be among the first may be left out
+     */
+    public record Sought(String query, @Nullable Rollup rollup, Searches.@Nullable Ranking ranking) {}
+}

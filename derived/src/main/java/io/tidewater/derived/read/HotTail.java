@@ -1,0 +1,53 @@
+package io.tidewater.derived.read;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+
+/**
+ * What a piece would hold of the hot rows that a stage has not reached, as far as one read wants it.
+ *
+ * @param lastFieldId of the table, as for a piece
+ */
+record HotTail(PositionRanges ranges, List<ColumnBatch> blocks, int lastFieldId) {
+    private static final HotTail NONE = new HotTail(PositionRanges.EMPTY, List.of(), 0);
+
+    /** It takes only what is cheap. A partition with a backlog is left to a scan, and so is a row that fails. */
+    static HotTail of(
+            PositionRanges wanted, Derivation stage, Selection selection, Neighbours parts, Deadline deadline) {
+        PositionRanges few = atMost(wanted, stage.kind().limits().tailRows());
+        if (few.isEmpty()) {
+            return NONE;
+        }
+        TableDefinition table = stage.table();
+        try (HotRows rows = parts.hotTier().pin(table.id(), few)) {
+            List<ColumnBatch> blocks = rows.batches().isEmpty()
+                    ? List.of()
+                    : stage.kind().select(rows.batches(), selection, table, deadline);
+            return new HotTail(rows.covered(), blocks, table.schema().lastFieldId());
+        } catch (TidewaterException _) {
+            return NONE;
+        }
+    }
+
+    /** Those of the ranges that fit. One that spans a change of leader never does. */
+    static PositionRanges atMost(PositionRanges ranges, long maxRows) {
+        PositionRanges.Builder taken = new PositionRanges.Builder();
+        long leftRows = maxRows;
+        for (int range = 0; range < ranges.size(); range++) {
+            long rows = ranges.through(range) - ranges.after(range);
+            if (rows <= leftRows) {
+                taken.add(ranges.partition(range), ranges.after(range), ranges.through(range));
+                leftRows -= rows;
+            }
+        }
+        return taken.build();
+    }
+}

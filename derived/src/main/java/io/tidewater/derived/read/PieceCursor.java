@@ -1,0 +1,249 @@
+package io.tidewater.derived.read;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.build.DerivationState;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.Candidates;
+import io.tidewater.derived.piece.Finder;
+import io.tidewater.derived.piece.Picker;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceScan;
+import io.tidewater.derived.piece.Reduction;
+import io.tidewater.derived.store.Edit;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.SavedPieces;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's share of one read: its newest hot rows, its unsaved pieces, and then saved pieces. Those are opened one at a
+ * time, so a read of a long history need not fit in the file cache.
+ */
+final class PieceCursor implements AutoCloseable {
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** A coordinator that has missed more of this node's saves than these plans again. */
+    private static final int MAX_MISSED_SAVES = 3;
+
+    private final Derivation stage;
+    private final Neighbours parts;
+    private final SavedPieces saved;
+    private final ReadProtocol.Plan plan;
+    private final ReadProtocol.Share share;
+    private final Deadline deadline;
+    private final Picker picker;
+    private final Finder finder;
+    private final Reduction reduction;
+    private final BatchBuilder selected;
+    private final boolean divisible;
+    private final List<Piece> held = new ArrayList<>();
+
+    private final Deque<ColumnBatch> hotBlocks = new ArrayDeque<>();
+    private final Deque<Cover.Part> unsaved = new ArrayDeque<>();
+    private int hotLastFieldId;
+    private int savedDone;
+    private PositionRanges uncovered = PositionRanges.EMPTY;
+    private @Nullable Piece openSaved;
+    private @Nullable PieceScan scan;
+    private boolean isInsideUnsaved;
+    private boolean closed;
+
+    PieceCursor(
+            Derivation stage, Neighbours parts, SavedPieces saved, ReadProtocol.Plan plan, ReadProtocol.Share share) {
+        this.stage = stage;
+        this.parts = parts;
+        this.saved = saved;
+        this.plan = plan;
+        this.share = share;
+        this.deadline = Deadline.afterMillis(plan.timeoutMillis());
+        this.picker = new Picker(plan.selection());
+        this.finder = stage.kind().finder(plan.selection());
+        this.reduction = finder.reduction();
+        this.selected = new BatchBuilder(plan.selection().columns());
+        this.divisible = stage.kind().pieceColumns(stage.table()).contains(Column.POSITION);
+    }
+
+    /** Chooses the pieces and reads the first page. */
+    synchronized ReadProtocol.Opened begin(long cursorId) {
+        stage.awaitSteps(share.tail(), deadline.atMostMillis(plan.timeoutMillis() / 2));
+        DerivationState.Snapshot snapshot = stage.state().snapshot(!share.tail().isEmpty());
+        held.addAll(snapshot.unsaved());
+        Manifest manifest = snapshot.manifest();
+        Cover cover = new Cover(share.tail(), divisible, plan.floorMicros());
+        cover.addChain(snapshot.unsaved(), snapshot.unsavedRanges());
+        boolean isPlanOld = manifest.version() > plan.manifestVersion()
+                && (startsWithin(cover.left(), manifest.boundary())
+                        || !replaced(manifest).isEmpty());
+        if (isPlanOld && !makeUpForOldPlan(manifest, cover)) {
+            return new ReadProtocol.Opened(manifest.version(), null);
+        }
+        if (manifest.version() < plan.manifestVersion()
+                && !share.tail().advance(manifest.boundary().clone())) {
+            // A leader without new rows commits nothing, so this is how it hears that its pieces must be made again.
+            stage.reloadSoon();
+        }
+        for (Cover.Part part : cover.parts) {
+            if (part.piece().rowCount() > 0
+                    && picker.sieve.mayMatch(part.piece().bounds())) {
+                unsaved.add(part);
+            }
+        }
+        HotTail hot = HotTail.of(cover.left(), stage, plan.selection(), parts, deadline);
+        hotBlocks.addAll(hot.blocks());
+        hotLastFieldId = hot.lastFieldId();
+        uncovered = cover.left().minus(hot.ranges());
+        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, next(cursorId));
+    }
+
+    /** In a large cluster some node saves or merges all the time, so a plan that is a few seconds old must still do. */
+    private boolean makeUpForOldPlan(Manifest manifest, Cover cover) {
+        List<Manifest.Entry> own = stage.ownPieces(manifest);
+        for (int back = 1; back <= Math.min(own.size(), MAX_MISSED_SAVES); back++) {
+            if (startsWithin(cover.left(), manifest.boundary())) {
+                held.add(open(own.get(own.size() - back)));
+                cover.addSaved(held.getLast());
+            }
+        }
+        // Pieces that were replaced a while ago have left the cache, and fetching them back would stall the read.
+        return !startsWithin(cover.left(), manifest.boundary())
+                && replaced(manifest).stream().allMatch(saved::isRetiring);
+    }
+
+    /** The saved pieces of the share that the manifest no longer names. */
+    private List<Manifest.Entry> replaced(Manifest manifest) {
+        List<Manifest.Entry> replaced = new ArrayList<>(share.saved());
+        stage.ownPieces(manifest)
+                .forEach(own -> replaced.removeIf(entry -> entry.key().equals(own.key())));
+        if (replaced.stream().anyMatch(entry -> !saved.isRetiring(entry))) {
+            Set<String> keys = manifest.keys();
+            replaced.removeIf(entry -> keys.contains(entry.key()));
+        }
+        return replaced;
+    }
+
+    private static boolean startsWithin(PositionRanges ranges, long[] positions) {
+        for (int range = 0; range < ranges.size(); range++) {
+            if (ranges.after(range) < positions[ranges.partition(range)]) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Piece open(Manifest.Entry entry) {
+        try {
+            return saved.open(entry, deadline);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NOT_FOUND) {
+                throw e;
+            }
+            // Usually it was merged away and the reader's manifest is old. Then this edit does not apply.
+            stage.commit(new Edit.Lose(entry.key()));
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A piece was replaced while it was being read", e);
+        }
+    }
+
+    synchronized ReadProtocol.Page next(long cursorId) {
+        if (closed) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The read was cancelled");
+        }
+        // The coordinator holds back an unfinished piece, so the page that finishes it ends there.
+        boolean endsWithPiece = isInsideUnsaved;
+        boolean more;
+        do {
+            more = advance();
+            if (selected.rowCount() >= reduction.batchRows()) {
+                reduction.add(selected.build());
+            }
+        } while (more
+                && reduction.sizeBytes() + selected.sizeBytes() < PAGE_BYTES
+                && (isInsideUnsaved || !endsWithPiece));
+        if (selected.rowCount() > 0) {
+            reduction.add(selected.build());
+        }
+        return new ReadProtocol.Page(
+                reduction.take(), isInsideUnsaved ? null : progress(), more ? cursorId : ReadProtocol.NO_MORE);
+    }
+
+    private ReadProtocol.Progress progress() {
+        PositionRanges left = uncovered;
+        for (Cover.Part part : unsaved) {
+            left = left.plus(part.ranges());
+        }
+        int nextBlock = scan != null ? scan.nextBlock() : savedDone == 0 ? share.firstBlock() : 0;
+        return new ReadProtocol.Progress(left, savedDone, nextBlock);
+    }
+
+    /** Reads a block, or starts or ends a piece. It returns false when nothing is left. */
+    private boolean advance() {
+        if (!hotBlocks.isEmpty()) {
+            ColumnBatch block = hotBlocks.remove();
+            picker.begin(0, block.rowCount(), Candidates.ALL);
+            picker.filter(block, Bounds.UNKNOWN);
+            picker.copy(block, hotLastFieldId, selected);
+            isInsideUnsaved = !hotBlocks.isEmpty();
+        } else if (scan != null) {
+            if (!scan.addNextBlockTo(selected)) {
+                endPiece();
+            }
+        } else if (!unsaved.isEmpty()) {
+            Cover.Part part = unsaved.remove();
+            scan = new PieceScan(part.piece(), 0, part.only(), picker, finder);
+            isInsideUnsaved = true;
+        } else if (savedDone < share.saved().size()) {
+            beginSaved(share.saved().get(savedDone));
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void beginSaved(Manifest.Entry entry) {
+        if (!finder.mayWant(entry.bounds())) {
+            savedDone++;
+            return;
+        }
+        Piece piece = open(entry);
+        openSaved = piece;
+        long[] cut = plan.cut();
+        PositionRanges only = cut == null || piece.ranges().liesWithin(cut)
+                ? null
+                : piece.ranges().intersect(PositionRanges.upTo(cut));
+        if (only == null || (divisible && !only.isEmpty())) {
+            scan = new PieceScan(piece, savedDone == 0 ? share.firstBlock() : 0, only, picker, finder);
+        } else {
+            uncovered = uncovered.plus(only);
+            endPiece();
+        }
+    }
+
+    private void endPiece() {
+        scan = null;
+        isInsideUnsaved = false;
+        if (openSaved != null) {
+            openSaved.close();
+            openSaved = null;
+            savedDone++;
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        endPiece();
+        held.forEach(Piece::close);
+        held.clear();
+    }
+}

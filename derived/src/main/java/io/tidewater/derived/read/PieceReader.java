@@ -1,0 +1,155 @@
+package io.tidewater.derived.read;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.Sieve;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.engine.BatchStream;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a view's or index's pieces at a cut, with this node as coordinator. Any thread may call, and calls block.
+ *
+ * <p>Pieces only ever spare work. Whatever the nodes do not cover, because a stage is backfilling, because a saved piece
+ * passes the cut or because a node is down, the caller computes from the table's rows.
+ */
+public final class PieceReader {
+    private static final Logger LOG = LoggerFactory.getLogger(PieceReader.class);
+    private static final int MAX_ATTEMPTS = 4;
+
+    /** Computes what pieces have left. It is called once, when that is known, and may give null for no rows. */
+    public interface Rest {
+        @Nullable
+        BatchStream open(PositionRanges uncovered);
+    }
+
+    /** @param columns those of the rows that the nodes send, as SQL should see them */
+    public record Request(long storageId, Cut cut, Selection selection, List<ResultColumn> columns, Rest rest) {}
+
+    private final Neighbours parts;
+    private final Function<StageId, @Nullable Derivation> stages;
+    private final LongAdder replans;
+
+    public PieceReader(Neighbours parts, Function<StageId, @Nullable Derivation> stages) {
+        this.parts = parts;
+        this.stages = stages;
+        this.replans = parts.node()
+                .metrics()
+                .counter("piece_read_replans_total", "Reads of views and search indexes that were planned again");
+    }
+
+    /** The rows stand for exactly the cut. */
+    public BatchStream read(Request request, Deadline deadline) {
+        Derivation stage = stages.apply(new StageId(request.cut.tableId(), request.storageId));
+        Set<String> failed = new HashSet<>();
+        for (int attempt = 1; stage != null && attempt <= MAX_ATTEMPTS; attempt++) {
+            Manifest manifest = stage.state().manifest();
+            if (manifest.floorMicros() > request.cut.retentionFloorMicros()) {
+                break;
+            }
+            long version = attempt == MAX_ATTEMPTS ? ReadProtocol.FINAL_PLAN : manifest.version();
+            BatchStream rows = attempt(request, stage, manifest, version, failed, deadline);
+            if (rows != null) {
+                return rows;
+            }
+            replans.increment();
+        }
+        return withoutPieces(request.cut, request.columns, request.rest);
+    }
+
+    /** Null if this node does not run the stage. */
+    public @Nullable PieceKind kindOf(long tableId, long storageId) {
+        Derivation stage = stages.apply(new StageId(tableId, storageId));
+        return stage == null ? null : stage.kind();
+    }
+
+    /** Leaves the whole cut to {@code rest}. */
+    public static BatchStream withoutPieces(Cut cut, List<ResultColumn> columns, Rest rest) {
+        PositionRanges everything = PositionRanges.upTo(cut.positions());
+        return new Concatenation(columns).add(() -> rest.open(everything));
+    }
+
+    /** Null if it should be planned again. */
+    private @Nullable BatchStream attempt(
+            Request request, Derivation stage, Manifest manifest, long version, Set<String> failed, Deadline deadline) {
+        PositionRanges tail = PositionRanges.between(manifest.boundary(), request.cut.positions());
+        // If no row of a piece is wanted, then nothing made from a part of its ranges is wanted either.
+        Sieve sieve = new Sieve(request.selection);
+        List<Manifest.Entry> saved = manifest.pieces().stream()
+                .filter(piece -> sieve.mayMatch(piece.bounds()))
+                .toList();
+        Shares shares = new Shares(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
+        List<Shares.Asked> all = shares.ask(tail, saved, version);
+        BitSet assigned = new BitSet();
+        for (Shares.Asked asked : all) {
+            PositionRanges own = asked.share().tail();
+            IntStream.range(0, own.size()).forEach(range -> assigned.set(own.partition(range)));
+        }
+        PositionRanges unassigned = tail.onlyPartitions(partition -> !assigned.get(partition));
+        PieceRows rows = new PieceRows(request.columns, shares, unassigned, request.rest);
+        all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
+        boolean holds = false;
+        try {
+            holds = holds(all, shares, stage, manifest, deadline);
+            return holds ? rows : null;
+        } finally {
+            if (!holds) {
+                rows.close();
+            }
+        }
+    }
+
+    /** Waits for every first reply. A plan that is stale, or whose saved pieces may be lost, is dropped before any row is out. */
+    private static boolean holds(
+            List<Shares.Asked> all, Shares shares, Derivation stage, Manifest manifest, Deadline deadline) {
+        boolean hasFailed = false;
+        boolean mayHaveLostPiece = false;
+        String newestNode = "";
+        long newestVersion = manifest.version();
+        boolean isStale = false;
+        for (Shares.Asked asked : all) {
+            try {
+                ReadProtocol.Opened opened = deadline.await(asked.reply());
+                isStale |= opened.first() == null;
+                if (opened.manifestVersion() > newestVersion) {
+                    newestVersion = opened.manifestVersion();
+                    newestNode = asked.node();
+                }
+            } catch (TidewaterException e) {
+                if (deadline.hasPassed() || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+                LOG.debug("Reading pieces on {} failed", asked.node(), e);
+                shares.giveUp(asked.node());
+                hasFailed = true;
+                mayHaveLostPiece |= !asked.share().saved().isEmpty();
+            }
+        }
+        if (isStale) {
+            stage.learnFrom(newestNode, newestVersion, deadline);
+        } else if (newestVersion > manifest.version()) {
+            stage.learnSoonFrom(newestNode);
+        }
+        if (mayHaveLostPiece) {
+            stage.reloadManifest();
+        }
+        return !isStale && !hasFailed;
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidewater.derived.read;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.ResumedStream;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/** Computes from a table's own rows what pieces do not cover. Any thread may call, and calls block. */
+public final class RawRows {
+    /** The name by which a statement reads the rows. */
+    public static final String INPUT = "raw";
+
+    private static final int TURNS = 16;
+    private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
+
+    private final Scans scans;
+    private final LongAdder scanCount;
+    private final List<Semaphore> turns =
+            Stream.generate(() -> new Semaphore(1, true)).limit(TURNS).toList();
+
+    public RawRows(Neighbours parts) {
+        this.scans = parts.scans();
+        this.scanCount = parts.node()
+                .metrics()
+                .counter("piece_read_scans_total", "Reads of views and search indexes that had to scan the table");
+    }
+
+    /** @param columns what the statement reads, of the rows that the filters do not rule out */
+    public record Work(Statement statement, List<Column> columns, List<ColumnFilter> filters) {}
+
+    /**
+     * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
+     */
+    public BatchStream compute(Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
+        scanCount.increment();
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement);
+        return scans.scan(new ScanRequest(cut, ranges, work.columns, work.filters, fragment), deadline);
+    }
+
+    /**
+     * The same for reads that come in numbers. While their stage is backfilling or stuck, they take turns at ranges of
+     * more than {@code maxRows}, so that it keeps the CPU that it needs to catch up.
+     */
+    public BatchStream computeInTurn(
+            long stageId, long maxRows, Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
+        if (HotTail.atMost(ranges, maxRows).size() == ranges.size()) {
+            return compute(work, cut, ranges, deadline);
+        }
+        Semaphore turn = turns.get(Math.floorMod(Long.hashCode(stageId), TURNS));
+        await(turn, deadline);
+        try {
+            return readAhead(compute(work, cut, ranges, deadline));
+        } finally {
+            turn.release();
+        }
+    }
+
+    private static void await(Semaphore turn, Deadline deadline) {
+        try {
+            if (!turn.tryAcquire(deadline.remainingMillis(), TimeUnit.MILLISECONDS)) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TidewaterException.from(e);
+        }
+    }
+
+    /** It usually reads to the end, so that a slow reader does not keep the turn. */
+    private static BatchStream readAhead(BatchStream rows) {
+        try {
+            List<ColumnBatch> first = new ArrayList<>();
+            for (long bytes = 0;
+                    bytes < MAX_READ_AHEAD_BYTES;
+                    bytes += first.getLast().sizeBytes()) {
+                ColumnBatch batch = rows.next();
+                if (batch == null) {
+                    return new ResumedStream(first, rows, true);
+                }
+                first.add(batch);
+            }
+            return new ResumedStream(first, rows, false);
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidewater.derived.search;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.Candidates;
+import io.tidewater.derived.piece.Finder;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.Reduction;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.sql.extension.Searches;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one search on a node's pieces, and sums up or ranks its hits there if the query allows. */
+final class IndexFinder implements Finder {
+    private final Selection selection;
+    private final Search search;
+    private final Query query;
+    private final @Nullable Rollup rollup;
+    private final @Nullable BestHits best;
+    private final boolean ranksByScore;
+
+    IndexFinder(Selection selection, int textFieldId) {
+        Selection.Sought sought = Objects.requireNonNull(selection.search());
+        Searches.Ranking ranking = sought.ranking();
+        this.selection = selection;
+        this.search = new Search(sought.query());
+        this.query = search.toQuery(Split.FIELD);
+        this.rollup = sought.rollup();
+        this.ranksByScore = ranking != null && ranking.fieldId() == textFieldId;
+        this.best = ranking == null ? null : new BestHits(selection, ranking, ranksByScore ? search : null);
+    }
+
+    @Override
+    public Candidates find(Piece piece) {
+        Split split = Split.of(piece);
+        Candidates hits = split.find(query);
+        return best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
+    }
+
+    @Override
+    public boolean mayWant(Bounds bounds) {
+        return best == null || best.mayWant(bounds);
+    }
+
+    @Override
+    public Reduction reduction() {
+        return rollup != null ? new RolledUp(selection, rollup) : best != null ? best : new Reduction.None();
+    }
+
+    private static final class RolledUp implements Reduction {
+        private final Reduction partials = new Reduction.None();
+        private final RowFilter groups;
+
+        RolledUp(Selection selection, Rollup rollup) {
+            groups = new RowFilter(selection.columns(), selection.filters(), List.of(), partials::add);
+            if (!groups.rollUp(rollup)) {
+                throw new IllegalStateException("A search came with a rollup that cannot be computed");
+            }
+        }
+
+        @Override
+        public void add(ColumnBatch selected) {
+            groups.add(selected);
+        }
+
+        @Override
+        public long sizeBytes() {
+            return partials.sizeBytes();
+        }
+
+        @Override
+        public List<ColumnBatch> take() {
+            groups.flush();
+            return partials.take();
+        }
+    }
+}

@@ -1,0 +1,176 @@
+package io.tidewater.derived.search;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.Finder;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.derived.piece.PieceWriter;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A search index's pieces: whole rows, and a {@link Split} over one of their columns. A hit then costs a copy from a mapped
+ * file, where fetching it from Parquet would cost a page's decompression for each column.
+ */
+public final class IndexKind implements PieceKind {
+    private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20, 8_192, 64);
+
+    private final Engine engine;
+    private final int textFieldId;
+
+    private IndexKind(Engine engine, int textFieldId) {
+        this.engine = engine;
+        this.textFieldId = textFieldId;
+    }
+
+    public static Binding bind(IndexDefinition index, Engine engine) {
+        return new Binding(index.id(), index.id(), index.stageName(), new IndexKind(engine, index.fieldId()));
+    }
+
+    /** The same column under a name that SQL need not quote. */
+    static Column plainlyNamed(Column column) {
+        return column.fieldId() < Column.FIRST_USER_FIELD_ID
+                ? column
+                : new Column(column.fieldId(), "field_" + column.fieldId(), column.type(), true);
+    }
+
+    @Override
+    public Limits limits() {
+        return LIMITS;
+    }
+
+    @Override
+    public List<Column> inputColumns(TableDefinition table) {
+        return Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.schema().columns().stream())
+                .map(IndexKind::plainlyNamed)
+                .toList();
+    }
+
+    @Override
+    public List<Column> pieceColumns(TableDefinition table) {
+        return inputColumns(table);
+    }
+
+    @Override
+    public @Nullable Column timeColumn(TableDefinition table) {
+        return table.timeColumn().orElse(null);
+    }
+
+    /** Rows without a text are left out, since not even a search for what is absent matches them. */
+    @Override
+    public void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
+        List<Column> columns = inputColumns(table);
+        int textIndex = textIndex(columns);
+        try (SplitWriter split = new SplitWriter(out)) {
+            if (rows instanceof Input.TableRows live && live.files().isEmpty() && live.floor() == null) {
+                for (ColumnBatch batch : pack(rowsWhere(live.hot(), table, (_, _) -> true), columns)) {
+                    out.addInOrder(batch);
+                    split.add(batch.column(textIndex));
+                }
+            } else {
+                String sql = "SELECT * FROM raw WHERE %s IS NOT NULL"
+                        .formatted(columns.get(textIndex).name());
+                try (BatchStream stream = engine.run(new Statement(sql, List.of(), Map.of("raw", rows)), deadline)) {
+                    for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
+                        out.addInOrder(batch);
+                        split.add(batch.column(textIndex));
+                    }
+                }
+            }
+            split.finish();
+        }
+    }
+
+    private int textIndex(List<Column> columns) {
+        return columns.stream().map(Column::fieldId).toList().indexOf(textFieldId);
+    }
+
+    /** The runs of rows that have a text and pass the test. */
+    private List<HotBatch> rowsWhere(
+            List<HotBatch> batches, TableDefinition table, BiPredicate<ColumnVector, Integer> test) {
+        List<HotBatch> runs = new ArrayList<>();
+        for (HotBatch hot : batches) {
+            for (int column = 0; column < hot.batch().columnCount(); column++) {
+                PieceKind.requireKnownField(hot.batch().fieldId(column), table);
+            }
+            int index = hot.batch().indexOf(textFieldId);
+            ColumnVector texts = index < 0 ? null : hot.batch().column(index);
+            for (int from = hot.fromRow(), to; texts != null && from < hot.toRow(); from = to + 1) {
+                to = from;
+                while (to < hot.toRow() && !texts.isNull(to) && test.test(texts, to)) {
+                    to++;
+                }
+                if (to > from) {
+                    runs.add(new HotBatch(hot.partition(), hot.firstPosition(), hot.batch(), from, to));
+                }
+            }
+        }
+        return runs;
+    }
+
+    private static List<ColumnBatch> pack(List<HotBatch> rows, List<Column> columns) {
+        List<ColumnBatch> batches = new ArrayList<>();
+        RowFilter packer = new RowFilter(columns, List.of(), columns, batches::add);
+        packer.addAll(rows, () -> {});
+        packer.flush();
+        return batches;
+    }
+
+    /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
+    @Override
+    public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
+        try (SplitWriter split = new SplitWriter(out)) {
+            for (Piece piece : pieces) {
+                out.addAll(piece);
+                if (piece.isStorable()) {
+                    split.add(Split.of(piece));
+                    continue;
+                }
+                // Going through the texts again is quicker than joining many small dictionaries.
+                for (int block = 0; block < piece.blocks().size(); block++) {
+                    ColumnBatch batch = piece.read(block);
+                    split.add(batch.column(batch.indexOf(textFieldId)));
+                }
+            }
+            split.finish();
+        }
+    }
+
+    @Override
+    public void prepare(Piece piece) {
+        if (piece.rowCount() > 0) {
+            Split.of(piece);
+        }
+    }
+
+    @Override
+    public Finder finder(Selection selection) {
+        return new IndexFinder(selection, textFieldId);
+    }
+
+    @Override
+    public List<ColumnBatch> select(
+            List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
+        Search search = new Search(Objects.requireNonNull(selection.search()).query());
+        return pack(rowsWhere(rows, table, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
+    }
+}

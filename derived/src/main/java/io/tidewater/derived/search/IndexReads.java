@@ -1,0 +1,93 @@
+package io.tidewater.derived.search;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.RawRows;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.sql.extension.Searches;
+import io.tidewater.sql.plan.Read;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds the rows at a cut that match a search: in an index's pieces, and by testing each row that those do not cover. */
+public final class IndexReads implements Searches {
+    private static final long MAX_ROWS_WITHOUT_TURN = 10_000;
+
+    private final Engine engine;
+    private final PieceReader pieces;
+    private final RawRows raw;
+
+    public IndexReads(Engine engine, PieceReader pieces, RawRows raw) {
+        this.engine = engine;
+        this.pieces = pieces;
+        this.raw = raw;
+    }
+
+    @Override
+    public BatchStream matches(Read read, Deadline deadline) {
+        // A malformed search is refused here, before any node could take it for a failure of its own.
+        SearchParser.parse(read.query());
+        ScanRequest.Fragment summary = read.summary();
+        Rollup rollup = summary == null ? null : summary.rollup();
+        boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
+        Selection.Sought sought =
+                new Selection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
+        Expiry expiry =
+                Expiry.of(read.table().timeColumn().orElse(null), read.cut().retentionFloorMicros());
+        Selection selection = new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
+        PieceReader.Rest tested = ranges -> ranges.isEmpty() ? null : test(read, ranges, deadline);
+        List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
+        long indexId = read.index().id();
+        PieceReader.Request hits = new PieceReader.Request(indexId, read.cut(), selection, hitColumns, tested);
+        if (summary == null) {
+            return pieces.read(hits, deadline);
+        }
+        if (sought.rollup() == null) {
+            return summarize(summary, hitColumns, () -> pieces.read(hits, deadline), deadline);
+        }
+        PieceReader.Rest summed = ranges ->
+                ranges.isEmpty() ? null : summarize(summary, hitColumns, () -> test(read, ranges, deadline), deadline);
+        List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
+        return pieces.read(new PieceReader.Request(indexId, read.cut(), selection, columns, summed), deadline);
+    }
+
+    private BatchStream summarize(
+            ScanRequest.Fragment summary, List<ResultColumn> columns, Supplier<BatchStream> hits, Deadline deadline) {
+        Statement statement = summary.statement();
+        Map<String, Input> inputs = Map.of(summary.inputName(), new Input.Reopened(columns, hits));
+        return engine.run(new Statement(statement.sql(), statement.parameters(), inputs), deadline);
+    }
+
+    private BatchStream test(Read read, PositionRanges ranges, Deadline deadline) {
+        Column text = read.table().schema().find(read.index().fieldId()).orElseThrow();
+        List<Column> inputs = Stream.concat(read.columns().stream(), Stream.of(text))
+                .map(IndexKind::plainlyNamed)
+                .distinct()
+                .toList();
+        String sql = "SELECT %s FROM %s WHERE matches(%s, $1)"
+                .formatted(
+                        read.columns().stream()
+                                .map(column -> IndexKind.plainlyNamed(column).name())
+                                .collect(Collectors.joining(", ")),
+                        RawRows.INPUT,
+                        IndexKind.plainlyNamed(text).name());
+        RawRows.Work work =
+                new RawRows.Work(new Statement(sql, List.of(read.query()), Map.of()), inputs, read.filters());
+        return raw.computeInTurn(read.index().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline);
+    }
+}

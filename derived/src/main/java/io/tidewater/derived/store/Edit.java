@@ -1,0 +1,34 @@
+package io.tidewater.derived.store;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidewater.core.PositionRanges;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a {@link Manifest}, as it travels to the node that commits it. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+    @JsonSubTypes.Type(Edit.Append.class),
+    @JsonSubTypes.Type(Edit.Replace.class),
+    @JsonSubTypes.Type(Edit.Admit.class),
+    @JsonSubTypes.Type(Edit.Lose.class)
+})
+public sealed interface Edit {
+    record Append(PositionRanges ranges, Manifest.Entry piece, long floorMicros) implements Edit {}
+
+    record Replace(List<String> inputs, Manifest.@Nullable Entry merged, long floorMicros) implements Edit {}
+
+    record Admit(long fromVersion) implements Edit {}
+
+    record Lose(String key) implements Edit {}
+
+    default Manifest applyTo(Manifest manifest) {
+        return switch (this) {
+            case Append append -> manifest.append(append.ranges, append.piece, append.floorMicros);
+            case Replace replace -> manifest.replace(replace.inputs, replace.merged, replace.floorMicros);
+            case Admit admit -> manifest.admitFrom(admit.fromVersion);
+            case Lose lose -> manifest.lose(lose.key);
+        };
+    }
+}

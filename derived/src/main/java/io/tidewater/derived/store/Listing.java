@@ -1,0 +1,37 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Lists and deletes the objects of stages, at the store's lowest priority. Calls block. */
+public record Listing(ObjectStore store) {
+    private static final long REQUEST_MILLIS = 30_000;
+
+    public Listing {
+        store = store.at(ObjectStore.Priority.BACKGROUND);
+    }
+
+    List<String> page(String prefix, String startAfter) {
+        return store.list(prefix, startAfter, Deadline.afterMillis(REQUEST_MILLIS)).stream()
+                .map(ObjectStore.Entry::key)
+                .toList();
+    }
+
+    List<String> keys(StageId stage) {
+        List<String> keys = new ArrayList<>();
+        for (List<String> page = page(stage.prefix(), "");
+                !page.isEmpty();
+                page = page(stage.prefix(), keys.getLast())) {
+            keys.addAll(page);
+        }
+        return keys;
+    }
+
+    void delete(List<String> keys) {
+        if (!keys.isEmpty()) {
+            store.delete(keys, Deadline.afterMillis(REQUEST_MILLIS));
+        }
+    }
+}

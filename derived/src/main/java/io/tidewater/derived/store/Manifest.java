@@ -1,0 +1,96 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Records;
+import io.tidewater.derived.piece.Bounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The saved pieces of one stage. Each change returns a new manifest, or this one if it does not apply, so a change whose
+ * outcome is unknown can simply be made again.
+ *
+ * @param version rises with each change, and is 0 before the first
+ * @param boundary by partition: the pieces cover each row up to it once, and none beyond. It never passes the table's
+ *     durable boundary, so the pieces stay true through a restore
+ * @param floorMicros rows below this retention floor may be missing
+ * @param oldestAdmitted a piece whose key has an older version is not entered any more, which makes it safe to delete one
+ *     that is not named here
+ * @param pieces oldest first. Ranges whose rows have all expired have none
+ */
+public record Manifest(
+        int format, long version, long[] boundary, long floorMicros, long oldestAdmitted, List<Entry> pieces) {
+    private static final int FORMAT = 1;
+
+    /** @param writer the node that serves and merges it while that node is up */
+    public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
+
+    public static Manifest empty(int partitionCount) {
+        return new Manifest(FORMAT, 0, new long[partitionCount], Cut.NO_FLOOR, 0, List.of());
+    }
+
+    static Manifest parse(byte[] bytes) {
+        Manifest manifest = Records.fromBytes(bytes, Manifest.class);
+        if (manifest.format != FORMAT) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "A manifest of pieces was written by a newer release");
+        }
+        return manifest;
+    }
+
+    public Set<String> keys() {
+        return pieces.stream().map(Entry::key).collect(Collectors.toSet());
+    }
+
+    /** Moves the boundary over ranges that must start at it. This one check refuses both overlaps and gaps. */
+    public Manifest append(PositionRanges ranges, Entry piece, long pieceFloorMicros) {
+        long[] moved = boundary.clone();
+        if (!ranges.advance(moved) || !admits(piece)) {
+            return this;
+        }
+        List<Entry> more = new ArrayList<>(pieces);
+        more.add(piece);
+        return next(moved, pieceFloorMicros, oldestAdmitted, more);
+    }
+
+    /** Puts a merged piece where the first of its inputs stood. Without one, the inputs have expired. */
+    Manifest replace(List<String> inputs, @Nullable Entry merged, long pieceFloorMicros) {
+        if (!keys().containsAll(inputs) || !admits(merged)) {
+            return this;
+        }
+        List<Entry> rest = new ArrayList<>();
+        for (Entry piece : pieces) {
+            if (!inputs.contains(piece.key)) {
+                rest.add(piece);
+            } else if (merged != null && piece.key.equals(inputs.getFirst())) {
+                rest.add(merged);
+            }
+        }
+        return next(boundary, pieceFloorMicros, oldestAdmitted, rest);
+    }
+
+    Manifest admitFrom(long birthVersion) {
+        // A writer can only name a version that exists, so the fence must not pass the one that this change makes.
+        long fence = Math.min(birthVersion, version + 1);
+        return fence <= oldestAdmitted ? this : next(boundary, floorMicros, fence, pieces);
+    }
+
+    /** Starts from nothing if this piece is needed: its ranges were recorded in the piece alone. */
+    Manifest lose(String key) {
+        return keys().contains(key) ? next(new long[boundary.length], floorMicros, oldestAdmitted, List.of()) : this;
+    }
+
+    private boolean admits(@Nullable Entry piece) {
+        return piece == null || StageId.birthVersion(piece.key) >= oldestAdmitted;
+    }
+
+    private Manifest next(long[] newBoundary, long floor, long admitted, List<Entry> newPieces) {
+        return new Manifest(
+                FORMAT, version + 1, newBoundary, Math.max(floorMicros, floor), admitted, List.copyOf(newPieces));
+    }
+}

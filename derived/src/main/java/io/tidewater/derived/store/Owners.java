@@ -1,0 +1,28 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.Rendezvous;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Which node serves and merges a saved piece. Any node can, so nodes that disagree only waste some work. */
+public record Owners(Set<String> running, String self) {
+    public static Owners of(ClusterState state, Set<String> failed, String self) {
+        Set<String> running = HashSet.newHashSet(state.members().size());
+        for (Member member : state.members().values()) {
+            if (member.state().isRunning() && !failed.contains(member.id())) {
+                running.add(member.id());
+            }
+        }
+        return new Owners(running, self);
+    }
+
+    /** Its writer has it cached. The pieces of a writer that is down are spread by rendezvous hashing. */
+    public String of(Manifest.Entry piece) {
+        if (running.contains(piece.writer())) {
+            return piece.writer();
+        }
+        return Rendezvous.first(running, piece.key()).orElse(self);
+    }
+}

@@ -1,0 +1,167 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.derived.node.Duty;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceFile;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Moves pieces to the store and back through the file cache, and keeps those in use open. Any thread may call. */
+public final class SavedPieces implements AutoCloseable {
+    private static final long IDLE_MILLIS = 300_000;
+    private static final int MAX_OPEN = 1_024;
+    private static final long UPLOAD_MILLIS = 120_000;
+
+    private record Open(Piece piece, long usedNanos) {}
+
+    private final String nodeId;
+    private final ObjectStore store;
+    private final FileCache cache;
+    private final long maxOpenBytes;
+    private final Workers workers;
+    private final long retireNanos;
+    private final Duty closingIdle;
+    private final Set<String> retiring = ConcurrentHashMap.newKeySet();
+
+    /** By key, least recently used first. */
+    private final Map<String, Open> open = new LinkedHashMap<>();
+
+    private final Set<String> damagedInStore = ConcurrentHashMap.newKeySet();
+    private long openBytes;
+
+    public SavedPieces(Neighbours parts, Workers workers) {
+        this.nodeId = parts.node().nodeId();
+        this.store = parts.store().at(ObjectStore.Priority.BACKGROUND);
+        this.cache = parts.cache();
+        this.maxOpenBytes = Math.min(parts.node().settings().get(StageSettings.OPEN_BYTES), cache.capacityBytes() / 2);
+        this.workers = workers;
+        this.retireNanos = TimeUnit.MILLISECONDS.toNanos(parts.node().settings().get(StageSettings.DELETE_AFTER) / 3);
+        this.closingIdle =
+                new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
+        cache.whenFull(() -> trim(0));
+    }
+
+    public Manifest.Entry upload(Piece piece, String key) throws IOException {
+        Path file = cache.scratchFile();
+        try {
+            piece.copyTo(file);
+            store.putFile(key, file, Deadline.afterMillis(UPLOAD_MILLIS));
+            cache.adopt(key, file);
+        } finally {
+            Files.deleteIfExists(file);
+        }
+        return new Manifest.Entry(key, piece.sizeBytes(), nodeId, piece.bounds());
+    }
+
+    /** The caller closes the piece. It fails with NOT_FOUND if the object is gone, or a fresh copy of it proved damaged. */
+    public Piece open(Manifest.Entry entry, Deadline deadline) {
+        Piece known = use(entry.key(), null);
+        if (known != null) {
+            return known;
+        }
+        if (damagedInStore.remove(entry.key())) {
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
+        }
+        FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
+        Piece piece = PieceFile.map(lease.path(), null, lease::close, () -> {
+            if (lease.fetchedBytes() > 0) {
+                damagedInStore.add(entry.key());
+            }
+            forget(entry);
+        });
+        Piece raced = use(entry.key(), piece);
+        trim(IDLE_MILLIS);
+        closingIdle.wakeAfter(IDLE_MILLIS);
+        if (raced == null) {
+            return piece;
+        }
+        piece.close();
+        return raced;
+    }
+
+    /** Keeps a piece that has been replaced at hand a little longer, for coordinators that have not yet heard. */
+    public void retire(Manifest.Entry entry) {
+        retiring.add(entry.key());
+        workers.runAfter(retireNanos, () -> {
+            retiring.remove(entry.key());
+            forget(entry);
+        });
+    }
+
+    public boolean isRetiring(Manifest.Entry entry) {
+        return retiring.contains(entry.key());
+    }
+
+    /** Gives back the local disk of a piece that has been replaced or is damaged, once its readers are done. */
+    public void forget(Manifest.Entry entry) {
+        Open known;
+        synchronized (this) {
+            known = open.remove(entry.key());
+            openBytes -= known == null ? 0 : known.piece.sizeBytes();
+        }
+        if (known != null) {
+            known.piece.close();
+        }
+        cache.forget(entry.key(), entry.sizeBytes());
+    }
+
+    /** Returns the piece that was open under this key, retained, or else keeps the one offered and returns null. */
+    private synchronized @Nullable Piece use(String key, @Nullable Piece offered) {
+        Open known = open.remove(key);
+        if (known != null) {
+            open.put(key, new Open(known.piece, System.nanoTime()));
+            return known.piece.retain();
+        }
+        if (offered != null) {
+            open.put(key, new Open(offered.retain(), System.nanoTime()));
+            openBytes += offered.sizeBytes();
+        }
+        return null;
+    }
+
+    /** Returns whether any piece stays open. */
+    private boolean trim(long idleMillis) {
+        List<Piece> closing = new ArrayList<>();
+        boolean anyLeft;
+        synchronized (this) {
+            long usedBeforeNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(idleMillis);
+            for (Iterator<Open> oldest = open.values().iterator(); oldest.hasNext(); ) {
+                Open next = oldest.next();
+                if (next.usedNanos - usedBeforeNanos > 0 && openBytes <= maxOpenBytes && open.size() <= MAX_OPEN) {
+                    break;
+                }
+                oldest.remove();
+                openBytes -= next.piece.sizeBytes();
+                closing.add(next.piece);
+            }
+            anyLeft = !open.isEmpty();
+        }
+        closing.forEach(Piece::close);
+        return anyLeft;
+    }
+
+    @Override
+    public void close() {
+        closingIdle.close();
+        trim(0);
+    }
+}

@@ -1,0 +1,44 @@
+package io.tidewater.derived.store;
+
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Names one set of pieces, and their objects in the store. */
+public record StageId(long tableId, long storageId) {
+    static final String ROOT = "derived/";
+
+    private static final Pattern FOLDER = Pattern.compile(ROOT + "(\\p{XDigit}{1,16})/(\\p{XDigit}{1,16})/.*");
+    private static final Pattern PIECE = Pattern.compile(".*/v(\\d{1,18})-\\p{XDigit}+\\.piece");
+
+    static Optional<StageId> ofKey(String key) {
+        Matcher folder = FOLDER.matcher(key);
+        return folder.matches()
+                ? Optional.of(new StageId(
+                        HexFormat.fromHexDigitsToLong(folder.group(1)), HexFormat.fromHexDigitsToLong(folder.group(2))))
+                : Optional.empty();
+    }
+
+    /** The manifest version in a piece's key, or -1 if the key is not a piece's. */
+    static long birthVersion(String key) {
+        Matcher piece = PIECE.matcher(key);
+        return piece.matches() ? Long.parseLong(piece.group(1)) : -1;
+    }
+
+    String prefix() {
+        return "%s%x/%x/".formatted(ROOT, tableId, storageId);
+    }
+
+    String manifestKey() {
+        return prefix() + "manifest";
+    }
+
+    /** @param manifestVersion the newest that the writer knows; see {@link Manifest#oldestAdmitted} */
+    public String newPieceKey(long manifestVersion) {
+        return "%sv%d-%016x.piece"
+                .formatted(
+                        prefix(), manifestVersion, ThreadLocalRandom.current().nextLong());
+    }
+}

@@ -1,0 +1,68 @@
+package io.tidewater.derived.store;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.derived.node.Duty;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
+
+/**
+ * Deletes the objects of views, indexes and tables that were dropped. Objects are written only after their definition
+ * exists, so one that is listed before a current state that lacks the definition is garbage.
+ */
+public final class Sweeper implements Duty.Task {
+    private static final long REFRESH_MILLIS = 10_000;
+
+    private final Cluster cluster;
+    private final Listing listing;
+    private final BiPredicate<ClusterState, StageId> isDefined;
+    private final long waitMillis;
+    private final AtomicBoolean lateUploads = new AtomicBoolean();
+
+    public Sweeper(Cluster cluster, Listing listing, BiPredicate<ClusterState, StageId> isDefined, long waitMillis) {
+        this.cluster = cluster;
+        this.listing = listing;
+        this.isDefined = isDefined;
+        this.waitMillis = waitMillis;
+    }
+
+    /** Uploads that were under way at a drop may land after the next run, so one more must follow it. */
+    public void expectLateUploads() {
+        lateUploads.set(true);
+    }
+
+    @Override
+    public long run() {
+        List<StageId> dropped = storedStages();
+        dropped.removeIf(stage -> isDefined.test(cluster.state(), stage));
+        if (dropped.isEmpty()) {
+            return lateUploads.getAndSet(false) ? waitMillis : Duty.SLEEP;
+        }
+        Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
+        ClusterState current = deadline.await(cluster.refresh(deadline));
+        for (StageId stage : dropped) {
+            if (!isDefined.test(current, stage)) {
+                listing.delete(listing.keys(stage));
+            }
+        }
+        return waitMillis;
+    }
+
+    private List<StageId> storedStages() {
+        List<StageId> stages = new ArrayList<>();
+        String after = "";
+        for (List<String> page = listing.page(StageId.ROOT, after);
+                !page.isEmpty();
+                page = listing.page(StageId.ROOT, after)) {
+            page.stream().flatMap(key -> StageId.ofKey(key).stream()).distinct().forEach(stages::add);
+            // The tilde sorts after every name in a stage's folder, so the next page starts at the next stage.
+            after = StageId.ofKey(page.getLast())
+                    .map(stage -> stage.prefix() + "~")
+                    .orElse(page.getLast());
+        }
+        return stages;
+    }
+}

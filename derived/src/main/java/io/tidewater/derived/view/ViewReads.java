@@ -1,0 +1,103 @@
+package io.tidewater.derived.view;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.read.Concatenation;
+import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.RawRows;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.ViewPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a view's partial rows at a cut: from its pieces, and from the table's rows for whatever those do not cover. */
+public final class ViewReads implements Views {
+    private static final long MAX_ROWS_WITHOUT_TURN = 1_000_000;
+
+    private final PieceReader pieces;
+    private final RawRows raw;
+
+    public ViewReads(PieceReader pieces, RawRows raw) {
+        this.pieces = pieces;
+        this.raw = raw;
+    }
+
+    @Override
+    public BatchStream partials(Read read, Deadline deadline) {
+        Cut cut = read.cut();
+        long storageId = ViewKind.storageId(read.table(), read.view());
+        List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
+        PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
+        if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
+            return PieceReader.withoutPieces(cut, columns, fromRows);
+        }
+        ViewLayout layout = kind.layout();
+        ViewLayout.TimeKey key = layout.timeKey();
+        boolean hasFloor = cut.retentionFloorMicros() != Cut.NO_FLOOR
+                && read.table().timeColumn().isPresent();
+        if (hasFloor && key == null) {
+            return PieceReader.withoutPieces(cut, columns, fromRows);
+        }
+        PieceReader.Rest rest = hasFloor && key != null && key.widthMicros() > 0
+                ? ranges -> new Concatenation(columns)
+                        .add(() -> fromRows.open(ranges))
+                        .add(() -> bucketAcrossFloor(read, layout, key, ranges, deadline))
+                : fromRows;
+        Expiry expiry = Expiry.of(key == null ? null : key.column(), cut.retentionFloorMicros());
+        Selection selection = new Selection(layout.shown(), read.keyFilters(), read.rowFilters(), expiry, null);
+        return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
+    }
+
+    private @Nullable BatchStream fromRows(Read read, PositionRanges ranges, Deadline deadline) {
+        if (ranges.isEmpty()) {
+            return null;
+        }
+        ViewPlan plan = read.plan();
+        RawRows.Work work =
+                new RawRows.Work(Statement.of(plan.partialSql(RawRows.INPUT)), plan.tableColumns(), read.rowFilters());
+        boolean isLookup =
+                read.rowFilters().stream().anyMatch(filter -> !filter.anyOf().isEmpty());
+        return isLookup
+                ? raw.computeInTurn(read.view().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline)
+                : raw.compute(work, read.cut(), ranges, deadline);
+    }
+
+    /** Pieces give only the buckets that start at the floor or later. These are the kept rows of the one before. */
+    private @Nullable BatchStream bucketAcrossFloor(
+            Read read, ViewLayout layout, ViewLayout.TimeKey key, PositionRanges uncovered, Deadline deadline) {
+        Cut cut = read.cut();
+        int timeFieldId = read.table().timeFieldId();
+        long endMicros = cut.retentionFloorMicros() + key.widthMicros();
+        List<ColumnFilter> filters = new ArrayList<>(read.rowFilters());
+        if (filters.stream()
+                .anyMatch(filter -> filter.fieldId() == timeFieldId
+                        && filter.lower() instanceof Long lower
+                        && lower >= endMicros)) {
+            return null;
+        }
+        filters.add(new ColumnFilter(timeFieldId, cut.retentionFloorMicros(), endMicros, List.of()));
+        String sql = "SELECT %s FROM (%s) WHERE %s < CAST(make_timestamp(CAST($1 AS BIGINT)) AS %s)"
+                .formatted(
+                        layout.shown().stream().map(Column::name).collect(Collectors.joining(", ")),
+                        layout.stored().partialSql(RawRows.INPUT),
+                        key.column().name(),
+                        key.column().type());
+        PositionRanges covered = PositionRanges.upTo(cut.positions()).minus(uncovered);
+        Statement statement = new Statement(sql, List.of(cut.retentionFloorMicros()), Map.of());
+        RawRows.Work work = new RawRows.Work(statement, layout.stored().tableColumns(), filters);
+        return covered.isEmpty() ? null : raw.compute(work, cut, covered, deadline);
+    }
+}

@@ -1,0 +1,2 @@
+/** Materialized views, kept as pieces of partial aggregates and finished when they are read. */
+package io.tidewater.derived.view;

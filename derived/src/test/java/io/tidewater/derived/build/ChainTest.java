@@ -1,0 +1,85 @@
+package io.tidewater.derived.build;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.EmptyPieces;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.store.Manifest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A {@link Chain} under its {@link MergePolicy}, on a clock that counts steps. */
+class ChainTest {
+    private static final long SETTLE = 10;
+    private static final long SAVE_AFTER = 100;
+
+    private final Chain chain = new Chain(new long[2]);
+    private final MergePolicy policy = new MergePolicy(SETTLE, SAVE_AFTER, 512 << 20, 400);
+
+    @Test
+    void whenAnotherNodeSavesFirstThePiecesThatOverlapAreLetGo() {
+        List<Piece> pieces = List.of(piece(0, 0, 5), piece(0, 5, 9), piece(1, 0, 4), piece(0, 9, 12));
+        pieces.forEach(piece -> chain.append(piece, 0));
+
+        assertThat(chain.rebase(new long[] {5, 2})).containsExactly(pieces.get(0), pieces.get(2), pieces.get(3));
+
+        assertThat(chain.ends()).containsExactly(9, 2);
+        assertThat(chain.append(piece(0, 12, 15), 0)).isFalse();
+        assertThat(chain.append(piece(1, 2, 4), 0)).isTrue();
+    }
+
+    @Test
+    void savesOnlyDurableRowsAndStaysShort() {
+        long[] durable = {0, 0};
+        long saved = 0;
+        for (long now = 1; now <= 3_000; now++) {
+            chain.append(piece(0, now - 1, now), now);
+            // Rows become durable every 150 steps, except during a long outage.
+            if (now % 150 == 0 && (now < 1_000 || now > 2_500)) {
+                durable[0] = now - 3;
+            }
+            for (Chain.Link link : policy.toSave(chain.links(), durable, now)) {
+                saved = link.piece().ranges().through(0);
+                assertThat(saved).isLessThanOrEqualTo(Math.min(durable[0], now - SETTLE));
+            }
+            chain.rebase(new long[] {saved, 0});
+            List<Chain.Link> run = policy.toMergeUnsaved(chain.links(), durable, now);
+            if (!run.isEmpty()) {
+                assertThat(now - run.getLast().lastNanos()).isGreaterThanOrEqualTo(SETTLE);
+                chain.replace(
+                        run,
+                        piece(
+                                0,
+                                run.getFirst().piece().ranges().after(0),
+                                run.getLast().piece().ranges().through(0)));
+            }
+            assertThat(chain.links()).hasSizeLessThan(40);
+        }
+        assertThat(saved).isGreaterThan(2_700);
+    }
+
+    @Test
+    void savedPiecesStayFewAndEachByteIsMergedAFewTimes() {
+        List<Manifest.Entry> pieces = new ArrayList<>();
+        long mergedBytes = 0;
+        for (int save = 0; save < 20_000; save++) {
+            pieces.add(new Manifest.Entry("save" + save, 100_000, "n1", Bounds.UNKNOWN));
+            for (var inputs = policy.toMergeSaved(pieces); !inputs.isEmpty(); inputs = policy.toMergeSaved(pieces)) {
+                long bytes =
+                        inputs.stream().mapToLong(Manifest.Entry::sizeBytes).sum();
+                pieces.removeAll(inputs);
+                pieces.add(new Manifest.Entry("merge" + mergedBytes, bytes, "n1", Bounds.UNKNOWN));
+                mergedBytes += bytes;
+            }
+            assertThat(pieces).hasSizeLessThan(32);
+        }
+        assertThat(mergedBytes).isLessThan(6 * 20_000 * 100_000L);
+    }
+
+    private static Piece piece(int partition, long after, long through) {
+        return EmptyPieces.of(PositionRanges.of(partition, after, through));
+    }
+}

@@ -1,0 +1,16 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
+import java.util.List;
+import java.util.Map;
+
+/** Pieces that have ranges and no rows, for tests of bookkeeping. */
+public final class EmptyPieces {
+    private EmptyPieces() {}
+
+    public static Piece of(PositionRanges ranges) {
+        Piece.Footer footer = new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of());
+        return Piece.inMemory(footer, List.of(), () -> {});
+    }
+}

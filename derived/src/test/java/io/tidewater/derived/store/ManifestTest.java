@@ -1,0 +1,86 @@
+package io.tidewater.derived.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.wire.Records;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ManifestTest {
+    private static final StageId STAGE = new StageId(1, 2);
+
+    private final Manifest.Entry first = entry(0);
+    private final Manifest.Entry second = entry(1);
+    private final Manifest manifest = Manifest.empty(2)
+            .append(PositionRanges.of(0, 0, 10), first, Cut.NO_FLOOR)
+            .append(PositionRanges.between(new long[] {10, 0}, new long[] {20, 5}), second, Cut.NO_FLOOR);
+
+    @Test
+    void takesOnlyRangesThatStartAtItsBoundary() {
+        assertThat(manifest.boundary()).containsExactly(20, 5);
+        for (long after : List.of(4L, 6L)) {
+            PositionRanges ranges = PositionRanges.between(new long[] {20, after}, new long[] {30, 9});
+            assertThat(manifest.append(ranges, entry(2), Cut.NO_FLOOR)).isSameAs(manifest);
+        }
+        assertThat(manifest.boundary()).containsExactly(20, 5);
+    }
+
+    @Test
+    void anEditThatIsMadeTwiceChangesNothingMore() {
+        List<Edit> edits = List.of(
+                new Edit.Append(PositionRanges.of(1, 5, 9), entry(2), Cut.NO_FLOOR),
+                new Edit.Replace(List.of(first.key(), second.key()), entry(2), 7),
+                new Edit.Replace(List.of(first.key()), null, 7),
+                new Edit.Admit(2),
+                new Edit.Lose(first.key()));
+        for (Edit edit : edits) {
+            Edit sent = Records.fromBytes(Records.toBytes(new Manifests.Commit(STAGE, edit)), Manifests.Commit.class)
+                    .edit();
+            Manifest once = Manifest.parse(Records.toBytes(sent.applyTo(manifest)));
+            assertThat(once.version()).isEqualTo(manifest.version() + 1);
+            assertThat(edit.applyTo(once)).isSameAs(once);
+        }
+    }
+
+    @Test
+    void ofTwoMergesThatShareAnInputOnlyOneWins() {
+        Manifest merged = manifest.replace(List.of(first.key()), entry(2), Cut.NO_FLOOR);
+        assertThat(merged.replace(List.of(first.key(), second.key()), entry(2), Cut.NO_FLOOR))
+                .isSameAs(merged);
+    }
+
+    @Test
+    void aPieceThatTheCollectorDeletedCanNeverBeNamed() {
+        MemoryObjectStore store = new MemoryObjectStore();
+        Manifest.Entry slow = entry(manifest.version());
+        Manifest.Entry justInTime = entry(manifest.version());
+        List.of(first, second, slow, justInTime)
+                .forEach(piece -> store.put(piece.key(), new byte[1], Deadline.afterMillis(1)));
+        Manifest[] stored = {manifest};
+        Manifest known = manifest;
+        Listing listing = new Listing(store);
+        Collector collector =
+                new Collector(STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), 1);
+
+        collector.run();
+        stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Cut.NO_FLOOR);
+        collector.run();
+
+        assertThat(listing.keys(STAGE)).containsExactlyInAnyOrder(first.key(), second.key(), justInTime.key());
+        assertThat(stored[0].append(PositionRanges.of(1, 5, 9), slow, Cut.NO_FLOOR))
+                .isSameAs(stored[0]);
+        assertThat(stored[0]
+                        .append(PositionRanges.of(1, 5, 9), entry(stored[0].version()), Cut.NO_FLOOR)
+                        .boundary())
+                .containsExactly(30, 9);
+    }
+
+    private static Manifest.Entry entry(long birthVersion) {
+        return new Manifest.Entry(STAGE.newPieceKey(birthVersion), 1, "n1", Bounds.UNKNOWN);
+    }
+}

@@ -1,0 +1,121 @@
+package io.tidewater.derived.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.schema.Column;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.node.Workers;
+import io.tidewater.derived.piece.Bounds;
+import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceWriter;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SavedPiecesTest {
+    private static final int CAPACITY_PIECES = 10;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void piecesKeptBetweenQueriesNeverKeepOthersOutOfTheCache() throws IOException {
+        Path file = directory.resolve("piece");
+        try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> directory.resolve("scratch"), null);
+                Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Cut.NO_FLOOR, 0)) {
+            piece.copyTo(file);
+        }
+        long sizeBytes = Files.size(file);
+        CountingCache cache = new CountingCache(file, CAPACITY_PIECES * sizeBytes);
+        try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers();
+                SavedPieces saved = new SavedPieces(
+                        new Neighbours(node.context(), null, null, null, new MemoryObjectStore(), cache, null, null),
+                        workers)) {
+            for (int number = 0; number < 2 * CAPACITY_PIECES; number++) {
+                saved.open(entry("idle" + number, sizeBytes), Deadline.afterMillis(60_000))
+                        .close();
+            }
+            assertThat(cache.leases).isEqualTo(CAPACITY_PIECES / 2);
+
+            try (Piece _ = saved.open(entry("in use", sizeBytes), Deadline.afterMillis(60_000))) {
+                cache.letGo.run();
+                assertThat(cache.leases).isOne();
+            }
+            assertThat(cache.leases).isZero();
+        }
+    }
+
+    private static Manifest.Entry entry(String key, long sizeBytes) {
+        return new Manifest.Entry(key, sizeBytes, "n1", Bounds.UNKNOWN);
+    }
+
+    /** Every key is the same file. */
+    private static final class CountingCache implements FileCache, FileCache.Lease {
+        private final Path file;
+        private final long capacityBytes;
+        private Runnable letGo = () -> {};
+        private int leases;
+
+        CountingCache(Path file, long capacityBytes) {
+            this.file = file;
+            this.capacityBytes = capacityBytes;
+        }
+
+        @Override
+        public Lease open(String key, long sizeBytes, Deadline deadline) {
+            leases++;
+            return this;
+        }
+
+        @Override
+        public Lease open(String key, long sizeBytes, List<FileCache.Piece> pieces, Deadline deadline) {
+            return open(key, sizeBytes, deadline);
+        }
+
+        @Override
+        public Path scratchFile() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void adopt(String key, Path adopted) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void whenFull(Runnable holder) {
+            letGo = holder;
+        }
+
+        @Override
+        public long capacityBytes() {
+            return capacityBytes;
+        }
+
+        @Override
+        public Path path() {
+            return file;
+        }
+
+        @Override
+        public long fetchedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void close() {
+            leases--;
+        }
+    }
+}

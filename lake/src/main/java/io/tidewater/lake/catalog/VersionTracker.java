@@ -1,0 +1,160 @@
+package io.tidewater.lake.catalog;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Peers;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node up with one table's versions. Nodes form a tree with the committer at its root, and each holds a long
+ * poll on its parent. The store is read only when the committer cannot be heard.
+ */
+public final class VersionTracker implements AutoCloseable {
+    private static final int FAN_OUT = 16;
+    private static final long HOLD_MILLIS = 5_000;
+    private static final long SLACK_MILLIS = 2_000;
+
+    record Watch(long tableId, long knownVersion) {}
+
+    record Answer(@Nullable News news) {}
+
+    private static final Method<Watch, Answer> WATCH =
+            Method.of(302, "lake.watch", Method.Lane.BULK, Watch.class, Answer.class);
+
+    /** Whom to ask. {@code changed} completes when that is out of date. */
+    private record Sources(String parent, String committer, List<String> others, CompletableFuture<Void> changed) {}
+
+    private final long tableId;
+    private final NodeContext node;
+    private final NodeCatalog catalog;
+    private final SavedVersion saved;
+    private final Loop loop;
+    private volatile Sources sources;
+
+    public VersionTracker(long tableId, NodeContext node, NodeCatalog catalog, ClusterState state, Tasks tasks) {
+        this.tableId = tableId;
+        this.node = node;
+        this.catalog = catalog;
+        this.saved = new SavedVersion(node.directory(), tableId);
+        this.sources = sources(state, tableId, node.nodeId());
+        this.loop = new Loop("Following table " + tableId);
+        loop.start(tasks, this::step);
+    }
+
+    public static void serve(Peers peers, NodeCatalog catalog) {
+        peers.serve(WATCH, (watch, _) -> answer(watch, catalog));
+    }
+
+    private static CompletableFuture<Answer> answer(Watch watch, NodeCatalog catalog) {
+        // A child can be ahead if it heard a deposed committer's last commit, which nobody would announce again.
+        catalog.catchUp(watch.tableId(), watch.knownVersion());
+        return catalog.whenPast(watch.tableId(), watch.knownVersion(), HOLD_MILLIS)
+                .thenApply(_ -> {
+                    KnownVersion known = catalog.newest(watch.tableId());
+                    return new Answer(
+                            known != null && known.version() > watch.knownVersion()
+                                    ? known.newsSince(watch.knownVersion())
+                                    : null);
+                });
+    }
+
+    public void update(ClusterState state) {
+        Sources old = sources;
+        Sources next = sources(state, tableId, node.nodeId());
+        boolean same = old.parent().equals(next.parent()) && old.committer().equals(next.committer());
+        sources = same ? new Sources(old.parent(), old.committer(), next.others(), old.changed()) : next;
+        if (!same) {
+            old.changed().complete(null);
+            loop.wake();
+        }
+    }
+
+    private static Sources sources(ClusterState state, long tableId, String self) {
+        String committer = state.table(tableId).committer();
+        List<String> others = state.members().values().stream()
+                .filter(member ->
+                        member.state() == Member.State.UP && !member.id().equals(committer))
+                .map(Member::id)
+                .sorted()
+                .toList();
+        int parent = others.indexOf(self) / FAN_OUT - 1;
+        return new Sources(parent < 0 ? committer : others.get(parent), committer, others, new CompletableFuture<>());
+    }
+
+    private long step() {
+        Sources from = sources;
+        KnownVersion known = catalog.newest(tableId);
+        boolean storeDown = catalog.store().objects().isKnownDown();
+        if (known != null) {
+            saved.save(known, storeDown);
+        } else if (storeDown) {
+            saved.loadInto(catalog);
+        }
+        boolean knowsOne = catalog.newest(tableId) != null;
+        boolean isCommitter = from.committer().equals(node.nodeId());
+        if (!knowsOne && storeDown && !from.others().isEmpty()) {
+            // After a restart during an outage, any node's version is better than none.
+            ask(
+                    from.others()
+                            .get(ThreadLocalRandom.current()
+                                    .nextInt(from.others().size())),
+                    from,
+                    SLACK_MILLIS);
+            return 100;
+        }
+        if (isCommitter) {
+            return knowsOne || catalog.refresh(tableId, Deadline.afterMillis(SLACK_MILLIS)) ? HOLD_MILLIS : 50;
+        }
+        // A first version comes from the committer, since garbage collection may not have heard of this run yet.
+        boolean viaParent = knowsOne && !from.parent().equals(from.committer());
+        if ((viaParent && ask(from.parent(), from, HOLD_MILLIS + SLACK_MILLIS))
+                || ask(from.committer(), from, HOLD_MILLIS + SLACK_MILLIS)) {
+            return 0;
+        }
+        catalog.refresh(tableId, Deadline.afterMillis(SLACK_MILLIS));
+        return 500;
+    }
+
+    /** Returns whether the node answered, or need no longer be asked. */
+    private boolean ask(String nodeId, Sources from, long timeoutMillis) {
+        KnownVersion known = catalog.newest(tableId);
+        CompletableFuture<Answer> call = node.peers()
+                .call(nodeId, WATCH, new Watch(tableId, known == null ? 0 : known.version()), timeoutMillis);
+        try {
+            Object first = Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(call, from.changed()));
+            if (first instanceof Answer(News news) && news != null) {
+                Root base = known == null || news.baseVersion() == 0 ? null : known.root();
+                catalog.adopt(news.appliedTo(base), news.entries(base, known == null ? _ -> null : known::inMemory));
+            }
+            return true;
+        } catch (TidewaterException e) {
+            Loop.report("Asking node %s for news".formatted(nodeId), e);
+            return false;
+        }
+    }
+
+    /** The table has been dropped. */
+    public void forget() {
+        saved.delete();
+    }
+
+    @Override
+    public void close() {
+        loop.close();
+        KnownVersion known = catalog.newest(tableId);
+        if (known != null) {
+            saved.save(known, true);
+        }
+        sources.changed().complete(null);
+    }
+}

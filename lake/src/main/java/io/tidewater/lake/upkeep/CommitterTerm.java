@@ -1,0 +1,39 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.catalog.PinnedVersion;
+import io.tidewater.lake.commit.Committer;
+import io.tidewater.lake.task.Loop;
+import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.function.ToLongFunction;
+
+/** What the upkeep of one table works with, during one term as its committer. */
+public record CommitterTerm(
+        long tableId,
+        NodeContext node,
+        Cluster cluster,
+        NodeCatalog catalog,
+        Committer committer,
+        LakeSettings settings,
+        Tasks tasks) {
+    /** For a request of background work to the store. */
+    static final long STORE_TIMEOUT_MILLIS = 60_000;
+
+    /** A step that works on the newest version, once there is one. */
+    Loop.Step pinned(ToLongFunction<KnownVersion> step) {
+        return () -> {
+            try (PinnedVersion version = catalog.pinKnown(tableId)) {
+                return version == null ? 100 : step.applyAsLong(version.known());
+            }
+        };
+    }
+
+    ObjectStore backgroundStore() {
+        return catalog.store().objects().at(ObjectStore.Priority.BACKGROUND);
+    }
+}

@@ -1,0 +1,219 @@
+package io.tidewater.log.protocol;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * This node's dealings with one replica peer: pings, the lease that they earn, and one stream for all the partitions that
+ * it leads and the peer follows. Only feeds with something to send are ever looked at.
+ */
+final class ReplicaLink {
+    /** The most that may be on its way or unsynced. Beyond it a slow follower falls behind, and delays nobody. */
+    private static final long WINDOW_MESSAGES = 64;
+
+    /** A reconnect also breaks the other parts' calls to the peer, so it is not repeated sooner than this. */
+    private static final long RECONNECT_MILLIS = 10_000;
+
+    /** A burst that the window takes longer than this to pass means that the follower is behind. */
+    private static final long BEHIND_MILLIS = 500;
+
+    private final Local local;
+    private final String nodeId;
+    private final Set<Feed> feeds = new LinkedHashSet<>();
+    private final Deque<Feed> ready = new ArrayDeque<>();
+    private final Set<Feed> parked = new LinkedHashSet<>();
+
+    private boolean inUse;
+    private boolean disconnected;
+    private long heardMillis;
+    private long pingedMillis;
+    private long answeredPingMillis = Long.MIN_VALUE;
+    private long reconnectedMillis;
+    private long leaseUntilMillis = Long.MIN_VALUE;
+    private float fill;
+
+    private long session;
+    private boolean opened;
+
+    /** Offsets never start again, so that nothing from an earlier session can be taken for part of this one. */
+    private long sent;
+
+    private long acknowledged;
+    private long progressMillis;
+    private long allSentMillis;
+
+    ReplicaLink(Local local, String nodeId) {
+        this.local = local;
+        this.nodeId = nodeId;
+    }
+
+    String nodeId() {
+        return nodeId;
+    }
+
+    /** A link is in use while the two nodes share a partition. A new peer gets the benefit of the doubt. */
+    void setInUse(boolean value) {
+        if (value && !inUse) {
+            heardMillis = local.now();
+            reconnectedMillis = heardMillis;
+            disconnected = false;
+            ping();
+        }
+        inUse = value;
+    }
+
+    boolean isAlive(long nowMillis) {
+        return !disconnected && nowMillis - heardMillis < Timing.SILENCE_MILLIS;
+    }
+
+    long leaseUntilMillis() {
+        return leaseUntilMillis;
+    }
+
+    float fill() {
+        return fill;
+    }
+
+    void add(Feed feed) {
+        feeds.add(feed);
+        wake(feed);
+    }
+
+    void remove(Feed feed) {
+        feeds.remove(feed);
+        parked.remove(feed);
+    }
+
+    void wake(Feed feed) {
+        if (!feed.queued) {
+            feed.queued = true;
+            ready.addLast(feed);
+        }
+    }
+
+    /** Wakes the feed when the peer next answers a ping. */
+    void park(Feed feed) {
+        parked.add(feed);
+    }
+
+    void onDisconnect() {
+        if (inUse && !disconnected) {
+            disconnected = true;
+            local.world().suspect(nodeId);
+        }
+    }
+
+    /** Time in which this node did not run says nothing about the peer. */
+    void forgive(long millis) {
+        heardMillis = Math.min(local.now(), heardMillis + millis);
+    }
+
+    boolean isIdle() {
+        return !inUse
+                || (sent == acknowledged
+                        && answeredPingMillis == pingedMillis
+                        && pingedMillis - progressMillis > Timing.SILENCE_MILLIS);
+    }
+
+    void tick(long nowMillis) {
+        boolean waiting = sent > acknowledged;
+        if (!inUse || nowMillis - pingedMillis < (isIdle() ? Timing.IDLE_PING_MILLIS : Timing.PING_MILLIS)) {
+            return;
+        }
+        boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;
+        boolean stuck = silent || (waiting && nowMillis - progressMillis > RECONNECT_MILLIS);
+        if ((silent && reconnectedMillis <= heardMillis)
+                || (stuck && nowMillis - reconnectedMillis > RECONNECT_MILLIS)) {
+            reconnectedMillis = nowMillis;
+            local.world().reconnect(nodeId);
+        }
+        ping();
+        if (!isAlive(nowMillis)) {
+            local.world().suspect(nodeId);
+        } else if (waiting && nowMillis - progressMillis > Timing.PING_MILLIS) {
+            // If the last push or its acknowledgment was lost, this shows the gap.
+            push(List.of(), 1);
+        }
+    }
+
+    void ping() {
+        pingedMillis = local.now();
+        boolean behind = session != 0 && !ready.isEmpty() && pingedMillis - allSentMillis > BEHIND_MILLIS;
+        local.send(
+                nodeId,
+                new Message.Ping(pingedMillis, session, behind, local.shares().own()));
+    }
+
+    void onPong(Message.Pong pong) {
+        if (pong.askerRunId() != local.runId() || pong.sentMillis() < answeredPingMillis) {
+            return;
+        }
+        answeredPingMillis = pong.sentMillis();
+        heardMillis = local.now();
+        disconnected = false;
+        fill = pong.fill();
+        local.shares().heardInPong(nodeId, pong.heaviest(), heardMillis);
+        if (pong.session() != session) {
+            switchSession(pong.session());
+        }
+        leaseUntilMillis = pong.sentMillis() + Timing.LEASE_USED_MILLIS;
+        parked.forEach(this::wake);
+        parked.clear();
+    }
+
+    /** Whether the acknowledgment is the next of this session, so that its items may be believed. */
+    boolean onAck(Message.Ack ack) {
+        if (ack.session() != session || ack.from() < acknowledged) {
+            return false;
+        }
+        if (ack.from() > acknowledged) {
+            switchSession(0);
+            ping();
+            return false;
+        }
+        acknowledged = ack.through();
+        progressMillis = local.now();
+        fill = ack.fill();
+        return true;
+    }
+
+    /** Sends what the window allows. Feeds take turns, so one that is catching up does not hold back the others. */
+    void pump() {
+        int messageBytes = local.limits().messageBytes();
+        while (session != 0 && !ready.isEmpty() && sent - acknowledged < WINDOW_MESSAGES * messageBytes) {
+            List<Item> items = new ArrayList<>();
+            int bytes = 0;
+            while (!ready.isEmpty() && bytes < messageBytes) {
+                Feed feed = ready.removeFirst();
+                feed.queued = false;
+                bytes += feed.fill(items, messageBytes - bytes);
+            }
+            if (!items.isEmpty()) {
+                push(items, bytes);
+            }
+        }
+        if (ready.isEmpty()) {
+            allSentMillis = local.now();
+        }
+    }
+
+    private void push(List<Item> items, int bytes) {
+        if (sent == acknowledged) {
+            progressMillis = local.now();
+        }
+        local.send(nodeId, new Message.Push(session, sent, sent + bytes, !opened, items));
+        opened = true;
+        sent += bytes;
+    }
+
+    private void switchSession(long next) {
+        feeds.forEach(Feed::restart);
+        session = next;
+        opened = false;
+        acknowledged = ++sent;
+    }
+}

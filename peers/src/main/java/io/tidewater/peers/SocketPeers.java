@@ -1,0 +1,185 @@
+package io.tidewater.peers;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.wire.Connection;
+import io.tidewater.core.wire.Dispatcher;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Hello;
+import io.tidewater.core.wire.Method;
+import io.tidewater.core.wire.Network;
+import io.tidewater.peers.fanout.TreeFanout;
+import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.sql.Access;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** {@link Peers} over the native port, with a connection for each node and lane in use. */
+public final class SocketPeers implements Peers, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SocketPeers.class);
+
+    /** A caller on the native port. {@code nodeId} is empty for a client. */
+    public record Caller(String nodeId, Access access) {}
+
+    /** A node that refused a connection is tried again after this long. */
+    private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private record Line(String nodeId, Method.Lane lane) {}
+
+    private record Dialled(Connection connection, long atNanos) {}
+
+    private final Caller self;
+    private final Hello hello;
+    private final Network network;
+    private final Dispatcher<Caller> dispatcher;
+    private final TreeFanout fanout;
+    private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final Probes probes = new Probes(this);
+    private final Map<Line, Dialled> lines = new ConcurrentHashMap<>();
+    private final Map<String, String> lastRefusals = new ConcurrentHashMap<>();
+    private final List<Consumer<String>> disconnectListeners = new CopyOnWriteArrayList<>();
+
+    public SocketPeers(String nodeId, @Nullable String secret, Network network, Dispatcher<Caller> dispatcher) {
+        this.self = new Caller(nodeId, Access.ALL);
+        this.hello = Hello.ofNode(nodeId, secret);
+        this.network = network;
+        this.dispatcher = dispatcher;
+        dispatcher.carryLanesOn(network);
+        dispatcher.serve(Probes.PROBE, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
+        this.fanout = new TreeFanout(nodeId, this, network.loops());
+    }
+
+    @Override
+    public TreeFanout fanout() {
+        return fanout;
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String nodeId, Method<Q, R> method, Q request, long timeoutMillis) {
+        if (nodeId.equals(self.nodeId())) {
+            return Deadline.afterMillis(timeoutMillis).bound(dispatcher.callLocally(method, request, self));
+        }
+        Connection connection = connection(nodeId, method.lane());
+        if (connection == null) {
+            return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach node " + nodeId)
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException());
+        }
+        return connection.call(method, request, timeoutMillis);
+    }
+
+    @Override
+    public <Q> void send(String nodeId, Method<Q, ?> method, Q message) {
+        if (nodeId.equals(self.nodeId())) {
+            dispatcher.callLocally(method, message, self);
+            return;
+        }
+        Connection connection = connection(nodeId, method.lane());
+        if (connection != null) {
+            connection.send(method, message);
+        }
+    }
+
+    @Override
+    public <Q, R> void serve(Method<Q, R> method, BiFunction<Q, String, CompletableFuture<R>> handler) {
+        dispatcher.serve(method, (request, caller) -> handler.apply(request, caller.nodeId()));
+    }
+
+    @Override
+    public EventExecutor logLoop() {
+        return network.forLane(Method.Lane.LOG).loops().next();
+    }
+
+    @Override
+    public void locate(String nodeId, String address) {
+        String previous = addresses.put(nodeId, address);
+        if (previous != null && !previous.equals(address)) {
+            hangUp(nodeId, _ -> true);
+        }
+    }
+
+    @Override
+    public void onDisconnect(Consumer<String> listener) {
+        disconnectListeners.add(listener);
+    }
+
+    @Override
+    public long silentMillis(String nodeId) {
+        return probes.silentMillis(nodeId);
+    }
+
+    @Override
+    public void reconnect(String nodeId) {
+        // A node that is only busy would be slow to accept a new connection, and the controller would take it for down.
+        hangUp(nodeId, lane -> lane != Method.Lane.CONTROLLER);
+    }
+
+    @Override
+    public void close() {
+        disconnectListeners.clear();
+        List<String> nodes = List.copyOf(addresses.keySet());
+        addresses.clear();
+        nodes.forEach(nodeId -> hangUp(nodeId, _ -> true));
+    }
+
+    private void hangUp(String nodeId, Predicate<Method.Lane> which) {
+        for (Method.Lane lane : Method.Lane.values()) {
+            Dialled dialled = which.test(lane) ? lines.remove(new Line(nodeId, lane)) : null;
+            if (dialled != null) {
+                dialled.connection().close();
+            }
+        }
+    }
+
+    /** A wrong secret or certificate would otherwise look like a node that is down. Redials repeat it, so it is said once. */
+    private void logRefusal(String nodeId, @Nullable Problem reason) {
+        if (reason != null && !reason.message().equals(lastRefusals.put(nodeId, reason.message()))) {
+            LOG.warn("Cannot talk to node {}: {}", nodeId, reason.message());
+        }
+    }
+
+    private @Nullable Connection connection(String nodeId, Method.Lane lane) {
+        Line line = new Line(nodeId, lane);
+        Dialled dialled = lines.get(line);
+        return dialled != null && dialled.connection().isOpen() ? dialled.connection() : dial(line);
+    }
+
+    private synchronized @Nullable Connection dial(Line line) {
+        Dialled last = lines.get(line);
+        if (last != null && last.connection().isOpen()) {
+            return last.connection();
+        }
+        String address = addresses.get(line.nodeId());
+        if (address == null || (last != null && System.nanoTime() - last.atNanos() < REDIAL_NANOS)) {
+            return null;
+        }
+        Network threads = network.forLane(line.lane());
+        Connection connection = new Connection(threads, Network.parseAddress(address), hello.forLane(line.lane()));
+        Dialled fresh = new Dialled(connection, System.nanoTime());
+        lines.put(line, fresh);
+        fresh.connection()
+                .whenClosed()
+                .thenRunAsync(
+                        () -> {
+                            logRefusal(line.nodeId(), fresh.connection().closeReason());
+                            if (fresh.equals(lines.get(line))) {
+                                disconnectListeners.forEach(listener -> listener.accept(line.nodeId()));
+                            }
+                        },
+                        threads.loops());
+        return fresh.connection();
+    }
+}

@@ -1,0 +1,178 @@
+package io.tidewater.peers.fanout;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.peers.fanout.FanoutProtocol.Answer;
+import io.tidewater.peers.fanout.FanoutProtocol.Call;
+import io.tidewater.peers.fanout.FanoutProtocol.Question;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.Calls;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.GroupMethod;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.DoubleSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Asks directly in a small cluster, and through the relays of a {@link Tree} in a large one. */
+public final class TreeFanout implements Fanout {
+    /** The first relay is left this soon, since another is at hand. Later ones get the full time, for all may be slow. */
+    private static final long HEDGE_MILLIS = 400;
+
+    private static final int MAX_ATTEMPTS = 3;
+
+    /** Where its counters go. */
+    public interface Gauges {
+        void gauge(String name, String help, DoubleSupplier value);
+    }
+
+    private final String self;
+    private final Traffic traffic = new Traffic();
+    private final Links links;
+    private final Answerer answerer;
+    private volatile Tree tree = Tree.DIRECT;
+
+    public TreeFanout(String self, Calls peers, ScheduledExecutorService timer) {
+        this.self = self;
+        this.links = new Links(peers, timer, traffic);
+        this.answerer = new Answerer(self, links, timer, traffic);
+        answerer.listenOn(peers);
+    }
+
+    @Override
+    public <C, P, R> void serve(GroupMethod<C, P, R> method, Handler<C, P, R> handler) {
+        answerer.serve(method, handler);
+    }
+
+    /** With more than {@code maxDirectNodes} members, it asks through relays from now on. */
+    public void arrange(ClusterState state, int maxDirectNodes) {
+        Set<String> committers =
+                state.tables().values().stream().map(TablePlacement::committer).collect(Collectors.toSet());
+        tree = tree.among(state.members().values(), committers, maxDirectNodes);
+    }
+
+    @Override
+    public boolean isRelay(String nodeId) {
+        return tree.isRelay(nodeId);
+    }
+
+    public void publishTo(Gauges metrics) {
+        traffic.publishTo(metrics);
+    }
+
+    @Override
+    public <C, P, R> Map<String, CompletableFuture<R>> ask(
+            GroupMethod<C, P, R> method, C common, Map<String, P> partsByNode, Deadline deadline) {
+        Map<String, CompletableFuture<R>> answers = HashMap.newHashMap(partsByNode.size());
+        P own = partsByNode.get(self);
+        if (partsByNode.size() > (own == null ? 0 : 1)) {
+            try {
+                new Asking<>(method, common, deadline).send(partsByNode, answers);
+            } catch (RuntimeException e) {
+                partsByNode.keySet().forEach(node -> answers.put(node, CompletableFuture.failedFuture(e)));
+                return answers;
+            }
+        }
+        if (own != null) {
+            answers.put(self, deadline.bound(answerer.callLocally(method, common, own)));
+        }
+        return answers;
+    }
+
+    /** One question, on the node that asks it. */
+    private final class Asking<C, P, R> {
+        private final GroupMethod<C, P, R> method;
+        private final Deadline deadline;
+        private final Question question;
+        private final long silenceMillis;
+
+        Asking(GroupMethod<C, P, R> method, C common, Deadline deadline) {
+            this.method = method;
+            this.deadline = deadline;
+            this.question = new Question(
+                    method.id(),
+                    method.shareable(),
+                    self,
+                    deadline.remainingMillis(),
+                    Payloads.encode(method.common(), common));
+            this.silenceMillis = Links.silenceMillis(question.timeoutMillis());
+        }
+
+        void send(Map<String, P> parts, Map<String, CompletableFuture<R>> answers) {
+            Map<Link, List<Link.Outgoing>> bundles = new HashMap<>();
+            parts.forEach((node, part) -> {
+                if (!node.equals(self)) {
+                    Call call = new Call(question, node, Payloads.encode(method.part(), part));
+                    CompletableFuture<R> answer = new CompletableFuture<>();
+                    answers.put(node, answer);
+                    Link relay = relayFor(node);
+                    Link link = relay == null ? links.to(node, method.lane()) : relay;
+                    Link.Outgoing outgoing = outgoing(call, relay == null ? MAX_ATTEMPTS : 1, answer);
+                    // Calls to single nodes come in crowds, as when a query is cancelled, so they share messages.
+                    if (relay != null && parts.size() == 1) {
+                        link.enqueue(outgoing);
+                    } else {
+                        bundles.computeIfAbsent(link, _ -> new ArrayList<>()).add(outgoing);
+                    }
+                }
+            });
+            bundles.forEach(Link::send);
+            links.watch();
+        }
+
+        private Link.Outgoing outgoing(Call call, int attempt, CompletableFuture<R> answer) {
+            CompletableFuture<Answer> carried = new CompletableFuture<>();
+            carried.whenComplete((bytes, failure) -> {
+                try {
+                    if (failure == null) {
+                        answer.complete(Payloads.open(method.answer(), bytes));
+                    } else if (attempt < MAX_ATTEMPTS && !deadline.hasPassed()) {
+                        reroute(call, attempt + 1, answer);
+                    } else {
+                        answer.completeExceptionally(failure);
+                    }
+                } catch (RuntimeException e) {
+                    answer.completeExceptionally(e);
+                }
+            });
+            return new Link.Outgoing(
+                    call, attempt == 1 ? Math.min(HEDGE_MILLIS, silenceMillis) : silenceMillis, carried);
+        }
+
+        private void reroute(Call call, int attempt, CompletableFuture<R> answer) {
+            traffic.reroutes.increment();
+            Link relay = relayFor(call.target());
+            (relay == null ? links.inTree(call.target()) : relay)
+                    .enqueue(outgoing(call, relay == null ? MAX_ATTEMPTS : attempt, answer));
+            links.watch();
+        }
+
+        /**
+         * Null if the node is to be called directly. Relays that are only slow are no reason for that: when all are, direct
+         * calls would connect every node to every other.
+         */
+        private @Nullable Link relayFor(String node) {
+            Link slow = null;
+            for (String relay : tree.relaysFor(node)) {
+                if (relay.equals(self)) {
+                    return null;
+                }
+                Link link = links.inTree(relay);
+                if (link.isBroken()) {
+                    continue;
+                }
+                if (!link.isSlow()) {
+                    return link;
+                }
+                slow = slow == null ? link : slow;
+            }
+            return slow;
+        }
+    }
+}

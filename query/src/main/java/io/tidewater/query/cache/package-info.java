@@ -1,2 +1,0 @@
-/** The caches of plans, footers and rollups. */
-package io.tidewater.query.cache;

@@ -1,2 +1,0 @@
-/** Columns as flat arrays of words, on which filtering, grouping, sorting and encoding all work. */
-package io.tidewater.query.column;

@@ -1,5 +1,0 @@
-/**
- * Embedded DuckDB on one node: runs a {@link io.tidewater.query.engine.Statement} over batches, hot rows and Parquet
- * files. It trusts the SQL that it is given, so users' SQL must be confined before it gets here.
- */
-package io.tidewater.query.engine;

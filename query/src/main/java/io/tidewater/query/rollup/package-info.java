@@ -1,2 +1,0 @@
-/** Plain GROUP BYs without DuckDB: by hashing for queries, and by sorting for views. */
-package io.tidewater.query.rollup;

@@ -1,2 +1,0 @@
-/** Plans a scan, gives its parts to the nodes, and does again what has failed. */
-package io.tidewater.query.scan.coordinator;

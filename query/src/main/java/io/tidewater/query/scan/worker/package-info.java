@@ -1,2 +1,0 @@
-/** Runs one node's part of any node's scan, over its hot rows and its files. */
-package io.tidewater.query.scan.worker;

@@ -1,2 +1,0 @@
-/** What SQL needs from materialized views and search indexes. Any thread may call, and calls block. */
-package io.tidewater.query.sql.extension;

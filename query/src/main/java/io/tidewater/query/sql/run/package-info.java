@@ -1,2 +1,0 @@
-/** Runs statements on their coordinator: names, cuts, admission, inputs, results, and the system tables about SQL. */
-package io.tidewater.query.sql.run;

@@ -1,2 +1,0 @@
-/** How a leader turns its rows into a chain of pieces, and merges and saves them. */
-package io.tidewater.query.stage.build;

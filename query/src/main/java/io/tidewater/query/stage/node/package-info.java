@@ -1,2 +1,0 @@
-/** What all stages on a node run on: its threads, its settings and its other parts. */
-package io.tidewater.query.stage.node;

@@ -1,2 +1,0 @@
-/** How a cut is read from the pieces on all nodes, and from raw rows where they fall short. */
-package io.tidewater.query.stage.read;

@@ -1,2 +1,0 @@
-/** Saved pieces: the manifest that names them, their local copies, and their deletion. */
-package io.tidewater.query.stage.store;

@@ -1,2 +1,0 @@
-/** Materialized views, kept as pieces of partial aggregates and finished when they are read. */
-package io.tidewater.query.view;

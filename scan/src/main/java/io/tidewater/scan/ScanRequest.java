@@ -1,0 +1,50 @@
+package io.tidewater.scan;
+
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to read of one table, and what to compute where the rows are.
+ *
+ * @param cut its positions must be replicated; its retention floor is applied
+ * @param only if given, just the rows in these ranges, as far as they lie within the cut
+ * @param columns at least one, from the cut's schema version, {@link Column#PARTITION} and {@link Column#POSITION}.
+ *     List only those that are needed: the others are neither fetched nor sent
+ * @param filters rows that fail one may be left out, or may not. They can be on columns that are not listed
+ * @param fragment null gives the rows themselves, as {@code columns}. When a filter names values of the table's key,
+ *     that is by far the cheapest way: no other node then starts DuckDB on hot rows
+ */
+public record ScanRequest(
+        Cut cut,
+        @Nullable PositionRanges only,
+        List<Column> columns,
+        List<ColumnFilter> filters,
+        @Nullable Fragment fragment) {
+    /**
+     * A SELECT that is run on each of some disjoint sets of rows, which together are all rows. The scan gives their
+     * results one after another. A set without rows may be skipped, so there may be no result at all, even from an
+     * aggregate.
+     *
+     * @param inputName the name by which the statement reads its set of rows
+     * @param statement its own inputs are sent to every node, and must be small {@code Input.Batches}
+     * @param rollup if given, the statement is this rollup of exactly the rows that meet the request's filters, with the
+     *     same types. A node then computes whichever of the two is quicker
+     * @param streams whether the statement gives rows as it reads them, rather than at the end
+     */
+    public record Fragment(
+            String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
+        public Fragment(String inputName, Statement statement) {
+            this(inputName, statement, null);
+        }
+
+        public Fragment(String inputName, Statement statement, @Nullable Rollup rollup) {
+            this(inputName, statement, rollup, false);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.tidewater.scan;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.BatchStream;
+
+/**
+ * Reads tables. Any thread may call, and calls block. A stream ends in the exact answer or an error, and never gives a
+ * row twice. It fails with CUT_EXPIRED if retention has removed rows that the request could touch.
+ */
+public interface Scans {
+    /** A scan's rows, in no order. Closing it early cancels the work on every node. */
+    interface Result extends BatchStream {
+        /** What has been read so far. It is whole once the stream has ended. */
+        ScanStatistics statistics();
+    }
+
+    /** Spreads the work over the cluster. It has begun when this returns. */
+    Result scan(ScanRequest request, Deadline deadline);
+
+    /**
+     * Does all the work on this node, from its own hot tier and else from files, and fails with UNAVAILABLE if some rows
+     * are in neither. It suits a partition's leader that follows its own rows.
+     */
+    Result scanLocally(ScanRequest request, Deadline deadline);
+}

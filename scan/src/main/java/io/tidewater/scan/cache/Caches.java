@@ -1,0 +1,38 @@
+package io.tidewater.scan.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+
+/** Makes bounded caches that do their upkeep on their callers' threads. */
+public final class Caches {
+    private Caches() {}
+
+    public static <K, V> Cache<K, V> ofCount(int maxCount) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(maxCount)
+                .build();
+    }
+
+    public static <K, V> Cache<K, V> ofBytes(long maxBytes, Duration maxIdle, ToIntFunction<V> weightBytes) {
+        return Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .expireAfterAccess(maxIdle)
+                .maximumWeight(maxBytes)
+                .<K, V>weigher((_, value) -> weightBytes.applyAsInt(value))
+                .build();
+    }
+
+    /** Two threads may both compute a value. {@link Cache#get} would instead make one wait, whatever its deadline. */
+    public static <K, V> V getOrCompute(Cache<K, V> cache, K key, Supplier<V> compute) {
+        V value = cache.getIfPresent(key);
+        if (value == null) {
+            value = compute.get();
+            cache.put(key, value);
+        }
+        return value;
+    }
+}

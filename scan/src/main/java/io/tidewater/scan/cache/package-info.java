@@ -1,0 +1,2 @@
+/** The caches of plans, footers and rollups. */
+package io.tidewater.scan.cache;

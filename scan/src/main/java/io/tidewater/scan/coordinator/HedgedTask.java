@@ -1,0 +1,201 @@
+package io.tidewater.scan.coordinator;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.task.ScanProtocol.End;
+import io.tidewater.scan.task.ScanProtocol.Task;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a task on its node and, if that is slow, on a stand-in too. The rows of both are held back, and only one's are ever
+ * passed on: those of the first to finish, or the original's once they are too many to hold.
+ */
+final class HedgedTask {
+    private static final Logger LOG = LoggerFactory.getLogger(HedgedTask.class);
+
+    private record Finished(Holdback rows, End end) {}
+
+    private final Scan.Tools tools;
+    private final ScanResult result;
+    private final Task task;
+    private final RemoteTask original;
+    private final Consumer<ColumnBatch> out;
+
+    // Guarded by this.
+    private @Nullable RemoteTask hedge;
+    private @Nullable Finished hedgeWin;
+    private boolean decided;
+
+    private volatile boolean delivered;
+    private final LongAdder deliveredBytes = new LongAdder();
+
+    HedgedTask(Scan.Tools tools, ScanResult result, String node, Task task, Consumer<ColumnBatch> out) {
+        this.tools = tools;
+        this.result = result;
+        this.task = task;
+        this.original = remoteOn(node);
+        this.out = out;
+    }
+
+    /** Starts the originals of tasks for different nodes. Each must then be {@link #run}. */
+    static void startTogether(List<HedgedTask> tasks) {
+        tasks.forEach(one -> {
+            one.tools.tasks().add(one.original);
+            one.result.enlist(one.original);
+        });
+        // A filter for files can be as long as a cut, so it is not sent to the nodes that have no use for it.
+        tasks.stream()
+                .collect(Collectors.partitioningBy(
+                        one -> one.task.fileFilter() == null,
+                        Collectors.mapping(one -> one.original, Collectors.toList())))
+                .values()
+                .forEach(RemoteTask::startTogether);
+    }
+
+    RemoteTask original() {
+        return original;
+    }
+
+    Task task() {
+        return task;
+    }
+
+    /** Whether any of its rows have been passed on, after which it cannot be run again. */
+    boolean hasDelivered() {
+        return delivered;
+    }
+
+    long deliveredBytes() {
+        return deliveredBytes.sum();
+    }
+
+    /**
+     * Blocks until all rows have been passed on.
+     *
+     * @param standIn names another node that could run the task, or gives null
+     */
+    End run(Supplier<@Nullable String> standIn) {
+        long patienceMillis = ReadPlanner.patienceMillis(task);
+        Future<?> alarm = original.isOver()
+                ? CompletableFuture.completedFuture(null)
+                : tools.timer()
+                        .scheduleWithFixedDelay(
+                                () -> startHedge(standIn.get()), patienceMillis, patienceMillis, TimeUnit.MILLISECONDS);
+        try (Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnOriginal)) {
+            End end = read(original, rows);
+            requireOriginalWins();
+            rows.release();
+            return end;
+        } catch (RuntimeException | Error e) {
+            Finished win = decide();
+            if (win == null) {
+                throw e;
+            }
+            try (Holdback rows = win.rows()) {
+                delivered = true;
+                rows.release();
+                return win.end();
+            }
+        } finally {
+            alarm.cancel(false);
+        }
+    }
+
+    private void passOnOriginal(ColumnBatch batch) {
+        requireOriginalWins();
+        delivered = true;
+        deliver(batch);
+    }
+
+    private void passOnHedge(ColumnBatch batch) {
+        if (!hasHedgeWon()) {
+            throw QueryErrors.cancelled();
+        }
+        deliver(batch);
+    }
+
+    private void deliver(ColumnBatch batch) {
+        deliveredBytes.add(batch.sizeBytes());
+        out.accept(batch);
+    }
+
+    private void requireOriginalWins() {
+        if (decide() != null) {
+            throw QueryErrors.cancelled();
+        }
+    }
+
+    /** Ends the race. Returns the hedge's result if that came first. */
+    private synchronized @Nullable Finished decide() {
+        if (!decided && hedge != null) {
+            hedge.cancel();
+        }
+        decided = true;
+        return hedgeWin;
+    }
+
+    private synchronized boolean hasHedgeWon() {
+        return hedgeWin != null;
+    }
+
+    /** A node that is slow because all are overloaded gains nothing from a hedge, so only a few run at once. */
+    private synchronized void startHedge(@Nullable String node) {
+        if (node != null && !decided && hedge == null && tools.hedges().tryAcquire()) {
+            RemoteTask remote = remoteOn(node);
+            hedge = remote;
+            Thread.startVirtualThread(() -> runHedge(remote));
+        }
+    }
+
+    private void runHedge(RemoteTask remote) {
+        Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnHedge);
+        boolean won = false;
+        try {
+            result.countReplan();
+            End end = read(remote, rows);
+            // A stand-in that has none of the rows finishes first, and would only put the scan back.
+            won = (!end.covered().isEmpty() || !task.files().isEmpty()) && win(new Finished(rows, end));
+        } catch (TidewaterException e) {
+            LOG.debug("A hedge on node {} came to nothing", remote.node(), e);
+        } finally {
+            tools.hedges().release();
+            if (!won) {
+                rows.close();
+            }
+        }
+    }
+
+    private synchronized boolean win(Finished finished) {
+        if (decided) {
+            return false;
+        }
+        decided = true;
+        hedgeWin = finished;
+        original.cancel();
+        return true;
+    }
+
+    private End read(RemoteTask remote, Holdback rows) {
+        tools.tasks().add(remote);
+        try {
+            return result.read(remote, rows::add);
+        } finally {
+            tools.tasks().remove(remote);
+        }
+    }
+
+    private RemoteTask remoteOn(String node) {
+        return new RemoteTask(tools.node().peers(), node, task, result.deadline());
+    }
+}

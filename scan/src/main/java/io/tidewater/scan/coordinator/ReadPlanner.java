@@ -1,0 +1,237 @@
+package io.tidewater.scan.coordinator;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Rendezvous;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanProtocol.StoredFile;
+import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.DataFile;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which tier and which node reads what. It does no I/O and reads no clock. */
+final class ReadPlanner {
+    /** Only a leader has the index and copies of a long backlog. A follower would read all of it, and become slow itself. */
+    private static final long MAX_HEDGED_HOT_ROWS = 10_000_000;
+
+    private static final long MAX_TASK_BYTES = 1L << 30;
+
+    /** A task costs a few milliseconds, and one core takes ten times as long to read this much. */
+    private static final long MIN_TASK_BYTES = 8 << 20;
+
+    /** About one row group. */
+    private static final long MIN_STREAMED_BYTES = 4 << 20;
+
+    /** A smaller scan is over before another node could have fetched its share. */
+    private static final long MIN_SHARED_BYTES = 128 << 20;
+
+    private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(30);
+
+    /** A healthy node takes well under this, plus the time to fetch its files at this rate. */
+    private static final long PATIENCE_MILLIS = 500;
+
+    private static final long SLOW_BYTES_PER_MILLI = 50_000;
+
+    /**
+     * Unread ranges on either side of a catalog version's boundary.
+     *
+     * @param fileFilter what files must be filtered to, or null if they can hold nothing else
+     */
+    record Split(
+            PositionRanges cold,
+            PositionRanges hot,
+            @Nullable PositionRanges fileFilter) {
+        /** By partition, a position up to which nothing is wanted of the files, or null if that tells nothing. */
+        long @Nullable [] skippedThrough(long[] boundary) {
+            if (fileFilter == null) {
+                return null;
+            }
+            long[] positions = boundary.clone();
+            for (int range = cold.size() - 1; range >= 0; range--) {
+                positions[cold.partition(range)] = cold.after(range);
+            }
+            return positions;
+        }
+    }
+
+    private ReadPlanner() {}
+
+    static PositionRanges wanted(Cut cut, @Nullable PositionRanges only) {
+        PositionRanges all = PositionRanges.upTo(cut.positions());
+        return only == null ? all : only.intersect(all);
+    }
+
+    static Split split(PositionRanges unread, long[] boundary) {
+        PositionRanges durable = PositionRanges.upTo(boundary);
+        PositionRanges hot = unread.minus(durable);
+        PositionRanges cold = unread.minus(hot);
+        return new Split(cold, hot, cold.equals(durable) ? null : cold);
+    }
+
+    /** Fails if files, from which rows below {@code removedBelowMicros} may be gone, cannot give the cut's answer. */
+    static void checkRetention(Cut cut, long removedBelowMicros, @Nullable Column time, List<ColumnFilter> filters) {
+        if (time == null || removedBelowMicros <= cut.retentionFloorMicros()) {
+            return;
+        }
+        long kept = RowFilter.floorOf(time.type(), removedBelowMicros);
+        if (RowFilter.floorOf(time.type(), cut.retentionFloorMicros()) < kept
+                && filters.stream().noneMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
+            throw new TidewaterException(
+                    ErrorCode.CUT_EXPIRED,
+                    "Retention has removed rows of this cut from before %s"
+                            .formatted(Instant.EPOCH.plus(removedBelowMicros, ChronoUnit.MICROS)));
+        }
+    }
+
+    private static boolean startsAt(ColumnFilter filter, long least) {
+        return (filter.lower() instanceof Long lower && lower >= least)
+                || (!filter.anyOf().isEmpty()
+                        && filter.anyOf().stream().allMatch(value -> value instanceof Long time && time >= least));
+    }
+
+    /**
+     * Gives each range to its leader, and on later attempts to each of its other replicas in turn. A range with no running
+     * replica is left out.
+     */
+    static Map<String, PositionRanges> assignHot(
+            PositionRanges hot, List<Assignment> assignments, Map<String, Member> members, int attempt) {
+        Map<String, PositionRanges.Builder> builders = new HashMap<>();
+        for (int range = 0; range < hot.size(); range++) {
+            String node = replicaFor(assignments.get(hot.partition(range)), members, attempt);
+            if (node != null) {
+                builders.computeIfAbsent(node, _ -> new PositionRanges.Builder())
+                        .add(hot.partition(range), hot.after(range), hot.through(range));
+            }
+        }
+        Map<String, PositionRanges> byNode = new TreeMap<>();
+        builders.forEach((node, builder) -> byNode.put(node, builder.build()));
+        return byNode;
+    }
+
+    private static @Nullable String replicaFor(Assignment assignment, Map<String, Member> members, int attempt) {
+        if (attempt == 0 && isRunning(members.get(assignment.leader()))) {
+            return assignment.leader();
+        }
+        List<String> running = runningReplicas(assignment, members).toList();
+        return running.isEmpty() ? null : running.get(attempt % running.size());
+    }
+
+    private static Stream<String> runningReplicas(Assignment assignment, Map<String, Member> members) {
+        return Stream.of(List.of(assignment.leader()), assignment.activeReplicas(), assignment.replicas())
+                .flatMap(List::stream)
+                .distinct()
+                .filter(node -> isRunning(members.get(node)));
+    }
+
+    static Stream<String> runningReaders(Map<String, Member> members) {
+        return members.values().stream()
+                .filter(member -> isRunning(member) && member.roles().contains(Member.Role.QUERY))
+                .map(Member::id);
+    }
+
+    /** How long a task may take before it is also given to a stand-in. A lookup reads little of its files. */
+    static long patienceMillis(Task task) {
+        long bytes = task.files().stream().mapToLong(StoredFile::wantedBytes).sum();
+        return PATIENCE_MILLIS + (task.job().key() == null ? bytes / SLOW_BYTES_PER_MILLI : 0);
+    }
+
+    /** Another node that can run a slow node's task, or null. Hot ranges that it lacks are left to the next round. */
+    static @Nullable String standIn(String slow, Task task, List<Assignment> assignments, Map<String, Member> members) {
+        if (rowsAtLeast(task.hot()) > MAX_HEDGED_HOT_ROWS) {
+            return null;
+        }
+        Stream<String> able = task.hot().isEmpty()
+                ? runningReaders(members)
+                        .sorted(Rendezvous.orderFor(task.files().getFirst().key()))
+                : runningReplicas(assignments.get(task.hot().partition(0)), members);
+        return able.filter(node -> !node.equals(slow)).findFirst().orElse(null);
+    }
+
+    /** Of a range that spans epochs, only the last is counted. */
+    private static long rowsAtLeast(PositionRanges ranges) {
+        return IntStream.range(0, ranges.size())
+                .mapToLong(at -> Math.min(ranges.through(at) - ranges.after(at), Position.index(ranges.through(at))))
+                .sum();
+    }
+
+    /** Whether reading all these files is so quick that a reader which wants only the first rows can wait for the last. */
+    static boolean isBrief(List<DataFile> files) {
+        return files.stream().mapToLong(DataFile::sizeBytes).sum() <= MAX_TASK_BYTES;
+    }
+
+    /**
+     * Gives each part to its file's writer, which has it cached, or else to the query node that rendezvous hashing picks.
+     *
+     * @param failed nodes to avoid, unless there are no others
+     */
+    static Map<String, List<FilePart>> assignFiles(
+            List<FilePart> parts, Map<String, Member> members, Set<String> failed, String self) {
+        Set<String> readers =
+                runningReaders(members).filter(node -> !failed.contains(node)).collect(Collectors.toSet());
+        return parts.stream().collect(Collectors.groupingBy(part -> {
+            String writer = part.file().writer();
+            boolean byWriter = part.file().level() == 0
+                    ? isRunning(members.get(writer)) && !failed.contains(writer)
+                    : readers.contains(writer);
+            return byWriter
+                    ? writer
+                    : Rendezvous.first(readers, part.file().key()).orElse(self);
+        }));
+    }
+
+    /** A task leases its files all at once, so they must be a small part of a cache. */
+    static FileQueue.Sizes taskSizes(FileQueue.Use use, long cacheBytes, int cores) {
+        // A rollup runs on one thread, where any other fragment takes all that a node has.
+        int atOnce = use == FileQueue.Use.ROLLUP ? Math.clamp(cores / 2, 2, 8) : 2;
+        long mostBytes = Math.min(MAX_TASK_BYTES, cacheBytes / (4L * atOnce));
+        long leastBytes = use == FileQueue.Use.STREAM ? MIN_STREAMED_BYTES : MIN_TASK_BYTES;
+        return new FileQueue.Sizes(Math.clamp(mostBytes / 16, 1, leastBytes), Math.max(1, mostBytes), atOnce);
+    }
+
+    static FileQueue.Use useOf(Job job, ScanRequest.@Nullable Fragment fragment) {
+        if (job.key() != null) {
+            return FileQueue.Use.LOOKUP;
+        }
+        if (fragment == null || fragment.streams()) {
+            return FileQueue.Use.STREAM;
+        }
+        return fragment.rollup() == null ? FileQueue.Use.SUMMARY : FileQueue.Use.ROLLUP;
+    }
+
+    /** Whether other nodes should fetch some of these files so that all finish together. */
+    static boolean isWorthSharing(List<FilePart> parts, FileQueue.Sizes sizes) {
+        return parts.stream().mapToLong(FilePart::bytes).sum() > Math.min(MIN_SHARED_BYTES, sizes.mostBytes());
+    }
+
+    /** The files of recent time are soon merged away, so copies of them on other nodes would serve few scans. */
+    static boolean isRecent(@Nullable Column time, List<ColumnFilter> filters, long nowMicros) {
+        return time != null
+                && filters.stream()
+                        .anyMatch(filter -> filter.fieldId() == time.fieldId()
+                                && startsAt(filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
+    }
+
+    static boolean isRunning(@Nullable Member member) {
+        return member != null && member.state().isRunning();
+    }
+}

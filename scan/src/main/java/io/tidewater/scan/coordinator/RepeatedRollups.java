@@ -1,0 +1,124 @@
+package io.tidewater.scan.coordinator;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.ScanStatistics;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.RollupQuestion;
+import io.tidewater.scan.task.RollupQuestion.Answer;
+import io.tidewater.scan.task.RollupQuestion.Shape;
+import io.tidewater.spi.cluster.Cluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers, on the coordinator, each small rollup of all rows up to a cut. When it is asked again at a later cut, only the rows
+ * between the two are scanned. Those are usually still hot, so sealing and compaction cost a repeated query nothing.
+ */
+public final class RepeatedRollups implements Scans {
+    private static final int MAX_PARTIAL_ROWS = 1 << 14;
+    private static final int MAX_GROUPS = 1 << 11;
+
+    /** After longer, the new rows have left the hot tier, and the workers' rollups of whole files are the cheaper way. */
+    private static final Duration MAX_IDLE = Duration.ofSeconds(3);
+
+    private final Scans scans;
+    private final Cluster cluster;
+    private final Cache<Shape, Answer> answers;
+
+    public RepeatedRollups(Scans scans, Cluster cluster, long maxBytes) {
+        this.scans = scans;
+        this.cluster = cluster;
+        this.answers = Caches.ofBytes(maxBytes, MAX_IDLE, Answer::weightBytes);
+    }
+
+    @Override
+    public Result scan(ScanRequest request, Deadline deadline) {
+        Rollup rollup = request.fragment() == null ? null : request.fragment().rollup();
+        if (rollup == null || request.only() != null) {
+            return scans.scan(request, deadline);
+        }
+        Cut cut = request.cut();
+        RollupQuestion question =
+                RollupQuestion.of(Job.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
+        PositionRanges all = PositionRanges.upTo(cut.positions());
+        Answer earlier = answers.getIfPresent(question.shape());
+        if (earlier == null || !question.isServedBy(earlier) || !earlier.isPartOf(all)) {
+            return new Remembered(question, all, List.of(), scans.scan(request, deadline));
+        }
+        ScanRequest rest = new ScanRequest(
+                cut, all.minus(earlier.ranges()), request.columns(), request.filters(), request.fragment());
+        return new Remembered(question, all, question.rowsFrom(earlier), scans.scan(rest, deadline));
+    }
+
+    @Override
+    public Result scanLocally(ScanRequest request, Deadline deadline) {
+        return scans.scanLocally(request, deadline);
+    }
+
+    /** Gives the known rows and then the scan's, and keeps their merge if the scan ends well. */
+    private final class Remembered implements Result {
+        private final RollupQuestion question;
+        private final PositionRanges ranges;
+        private final Iterator<ColumnBatch> known;
+        private final Result rest;
+        private final List<ColumnBatch> given = new ArrayList<>();
+        private long givenRows;
+
+        Remembered(RollupQuestion question, PositionRanges ranges, List<ColumnBatch> known, Result rest) {
+            this.question = question;
+            this.ranges = ranges;
+            this.known = known.iterator();
+            this.rest = rest;
+        }
+
+        @Override
+        public @Nullable ColumnBatch next() {
+            ColumnBatch batch = known.hasNext() ? known.next() : rest.next();
+            givenRows += batch == null ? 0 : batch.rowCount();
+            if (batch == null) {
+                remember();
+            } else if (givenRows <= MAX_PARTIAL_ROWS) {
+                given.add(batch);
+            }
+            return batch;
+        }
+
+        private void remember() {
+            List<ColumnBatch> merged =
+                    givenRows <= MAX_PARTIAL_ROWS ? question.shape().rollup().merge(given) : null;
+            if (merged != null
+                    && merged.stream().mapToInt(ColumnBatch::rowCount).sum() <= MAX_GROUPS) {
+                answers.put(question.shape(), new Answer(question.lower(), ranges, merged));
+            } else {
+                answers.invalidate(question.shape());
+            }
+        }
+
+        @Override
+        public List<ResultColumn> columns() {
+            return rest.columns();
+        }
+
+        @Override
+        public ScanStatistics statistics() {
+            return rest.statistics();
+        }
+
+        @Override
+        public void close() {
+            rest.close();
+        }
+    }
+}

@@ -1,0 +1,345 @@
+package io.tidewater.scan.coordinator;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.scan.task.ScanProtocol.TaskId;
+import io.tidewater.scan.task.Tiling;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives one scan, in rounds. Each round splits what is still unread at a catalog version's boundary, reads the files to
+ * the end, and reads whatever hot ranges the nodes turn out to hold. A task or a round is run again only if none of its rows
+ * have been passed on.
+ */
+final class Scan {
+    /** Files are planned this many at a time, so a huge table never sits in memory. */
+    private static final int WAVE_FILES = 4096;
+
+    private static final int MAX_FILE_ATTEMPTS = 6;
+    /** The first choice of node, another, and the first again. */
+    private static final int MAX_FILE_ATTEMPTS_WITHOUT_STORE = 3;
+
+    /** Longer than a failover takes. */
+    private static final long MAX_STALL_MILLIS = 10_000;
+
+    private static final long MAX_PAUSE_MILLIS = 200;
+    private static final long CATALOG_MILLIS = 1_000;
+
+    /**
+     * What a node's scans work with.
+     *
+     * @param tasks those under way
+     * @param holdbackBytes the room that is left for rows that are held back
+     * @param hedges a permit for each task that may be run a second time at once
+     */
+    record Tools(
+            NodeContext node,
+            Cluster cluster,
+            Catalog catalog,
+            FileCache cache,
+            Set<RemoteTask> tasks,
+            ScheduledExecutorService timer,
+            AtomicLong holdbackBytes,
+            Semaphore hedges) {}
+
+    private final Tools tools;
+    private final TableDefinition table;
+    private final ScanRequest request;
+    private final Job job;
+    private final boolean local;
+    private final Deadline deadline;
+    private final ScanResult result;
+    private volatile @Nullable TidewaterException lastRefusal;
+
+    // Replaced only while no task runs.
+    private Tiling tiling;
+    private Holdback rows;
+
+    Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, boolean local, ScanResult result) {
+        this.tools = tools;
+        this.table = table;
+        this.request = request;
+        this.job = job;
+        this.local = local;
+        this.deadline = result.deadline();
+        this.result = result;
+        this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
+        this.rows = new Holdback(tools.holdbackBytes(), null, result::put);
+    }
+
+    void run() {
+        try {
+            // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
+            if (request.only() != null || tools.catalog().knownBoundary(table.id()) == null) {
+                runWave(assignHot(tiling.unread(), 0), List.of(), null);
+            }
+            readInRounds();
+            if (!tiling.unread().isEmpty() && lastRefusal != null && lastRefusal.code() == ErrorCode.OVERLOADED) {
+                throw lastRefusal;
+            }
+            tiling.checkWhole();
+            rows.release();
+            result.end();
+        } catch (RuntimeException | Error e) {
+            result.fail(TidewaterException.from(e));
+        } finally {
+            rows.close();
+        }
+    }
+
+    private void readInRounds() {
+        // Stopping just short of the deadline leaves time to say which partition is missing.
+        Deadline stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
+        for (int attempt = 0; !tiling.unread().isEmpty() && !(local && attempt > 2); attempt++) {
+            if (attempt > 0) {
+                if (stall.hasPassed()) {
+                    return;
+                }
+                result.countReplan();
+                pause(attempt - 1);
+            }
+            PositionRanges before = tiling.unread();
+            long startNanos = System.nanoTime();
+            try (TableVersion version = pin(attempt)) {
+                readRoundOrWindow(version, attempt, startNanos);
+            }
+            if (!before.equals(tiling.unread())) {
+                stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
+            }
+        }
+    }
+
+    /** Hot rows are evicted only once they are durable, so a newer version has what has gone. */
+    private TableVersion pin(int attempt) {
+        if (attempt >= 2) {
+            try {
+                Deadline soon = deadline.atMostMillis(CATALOG_MILLIS);
+                return await(tools.catalog().pinCurrent(table.id(), soon), soon);
+            } catch (TidewaterException e) {
+                if (!e.code().isTransient()) {
+                    throw e;
+                }
+            }
+        }
+        return await(tools.catalog().pin(table.id(), deadline), deadline);
+    }
+
+    private static TableVersion await(CompletableFuture<TableVersion> version, Deadline limit) {
+        try {
+            return limit.await(version);
+        } catch (TidewaterException e) {
+            version.thenAccept(TableVersion::close);
+            throw e;
+        }
+    }
+
+    private void readRoundOrWindow(TableVersion version, int attempt, long startNanos) {
+        TidewaterException failure = tryRound(version, attempt, startNanos);
+        if (failure != null
+                && (!failure.code().isTransient()
+                        || deadline.hasPassed()
+                        || (!readWindow(version) && !isReplaced(version)))) {
+            throw failure;
+        }
+    }
+
+    /**
+     * Nothing tells which positions a file holds, so one that cannot be read costs the whole round.
+     *
+     * @return null, or why the round was thrown away. It fails instead if some of its rows have been passed on
+     */
+    private @Nullable TidewaterException tryRound(TableVersion version, int attempt, long startNanos) {
+        rows.release();
+        rows = new Holdback(tools.holdbackBytes(), null, result::put);
+        PositionRanges before = tiling.unread();
+        try {
+            readRound(version, attempt, startNanos);
+            return null;
+        } catch (TidewaterException e) {
+            if (rows.hasPassedOn()) {
+                throw e;
+            }
+            result.check();
+            rows.close();
+            tiling = new Tiling(before);
+            return e;
+        }
+    }
+
+    /** The collector does not wait for a node that it takes for down, so such a node's pinned files can go. */
+    private boolean isReplaced(TableVersion version) {
+        try (TableVersion newest = pin(0)) {
+            return newest.version() > version.version();
+        }
+    }
+
+    /**
+     * Does without the newest files, which may be in a store that is down. The hot tier keeps a window of durable rows. What
+     * lies before it comes from the oldest version that has it, whose files a query of recent time prunes away.
+     *
+     * @return false if that does not give every durable row either
+     */
+    private boolean readWindow(TableVersion newest) {
+        result.countReplan();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runWave(assignHot(tiling.unread(), attempt), List.of(), null);
+        }
+        PositionRanges durable =
+                ReadPlanner.split(tiling.unread(), newest.boundary()).cold();
+        if (durable.isEmpty()) {
+            return true;
+        }
+        try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
+            return older != null && tryRound(older, 0, System.nanoTime()) == null;
+        }
+    }
+
+    private void readRound(TableVersion version, int attempt, long startNanos) {
+        ReadPlanner.Split split = ReadPlanner.split(tiling.unread(), version.boundary());
+        Map<String, PositionRanges> hot = assignHot(split.hot(), attempt);
+        if (split.cold().isEmpty()) {
+            result.countPlanning(startNanos);
+            runWave(hot, List.of(), null);
+            return;
+        }
+        ReadPlanner.checkRetention(
+                request.cut(),
+                version.retentionFloorMicros(),
+                table.timeColumn().orElse(null),
+                request.filters());
+        try (Stream<DataFile> planned =
+                version.files(request.filters(), split.skippedThrough(version.boundary()), deadline)) {
+            Iterator<DataFile> files = planned.iterator();
+            long waveNanos = startNanos;
+            do {
+                List<DataFile> wave = new ArrayList<>();
+                while (wave.size() < WAVE_FILES && files.hasNext()) {
+                    wave.add(files.next());
+                }
+                result.countPlanning(waveNanos);
+                if (files.hasNext() || (job.key() == null && !ReadPlanner.isBrief(wave))) {
+                    rows.release();
+                }
+                runWave(hot, wave, split.fileFilter());
+                hot = Map.of();
+                waveNanos = System.nanoTime();
+            } while (files.hasNext());
+        }
+        tiling.cover(split.cold());
+    }
+
+    private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
+        if (local) {
+            return hot.isEmpty() ? Map.of() : Map.of(tools.node().nodeId(), hot);
+        }
+        ClusterState state = tools.cluster().state();
+        return ReadPlanner.assignHot(hot, state.table(table.id()).assignments(), state.members(), attempt);
+    }
+
+    /** Returns only if every file has been read. Hot ranges that could not be read stay in the tiling. */
+    private void runWave(Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
+        List<FilePart> unread = files.stream().map(FilePart::whole).toList();
+        Set<String> failedNodes = ConcurrentHashMap.newKeySet();
+        AtomicReference<@Nullable TidewaterException> fileFailure = new AtomicReference<>();
+        for (int attempt = 0; attempt == 0 || !unread.isEmpty(); attempt++) {
+            if (attempt > 0) {
+                if (attempt >= (tools.catalog().isStoreDown() ? MAX_FILE_ATTEMPTS_WITHOUT_STORE : MAX_FILE_ATTEMPTS)) {
+                    throw Objects.requireNonNull(fileFailure.get());
+                }
+                result.countReplan();
+                pause(2 * attempt - 2);
+            }
+            // Every other attempt asks the first choice again, which may be the only node that has the file.
+            Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
+            FileQueue queue = queueOf(unread, avoided, attempt == 0);
+            Wave wave = new Wave(tools, result, rows::add, this::standInFor, (node, task, failure) -> {
+                lastRefusal = failure;
+                // A stand-in that could not fetch a file says more than a first choice that is dead.
+                if (!task.files().isEmpty() && failedNodes.add(node)) {
+                    fileFailure.set(failure);
+                }
+            });
+            tiling.coverAll(wave.run(
+                    attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
+            result.check();
+            unread = queue.unread();
+        }
+    }
+
+    private FileQueue queueOf(List<FilePart> parts, Set<String> avoided, boolean first) {
+        String self = tools.node().nodeId();
+        Map<String, Member> members = tools.cluster().state().members();
+        FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
+        FileQueue.Sizes sizes = ReadPlanner.taskSizes(
+                use, tools.cache().capacityBytes(), tools.node().cores());
+        if (local || parts.isEmpty()) {
+            return new FileQueue(Map.of(self, parts), use, sizes);
+        }
+        FileQueue queue = new FileQueue(ReadPlanner.assignFiles(parts, members, avoided, self), use, sizes);
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        if (first
+                && use != FileQueue.Use.LOOKUP
+                && ReadPlanner.isWorthSharing(parts, sizes)
+                && !ReadPlanner.isRecent(table.timeColumn().orElse(null), request.filters(), nowMicros)
+                && !tools.catalog().isStoreDown()) {
+            queue.shareAmong(ReadPlanner.runningReaders(members).toList());
+        }
+        return queue;
+    }
+
+    private Task taskOf(PositionRanges hot, List<FilePart> parts, @Nullable PositionRanges fileFilter) {
+        return new Task(
+                new TaskId(ThreadLocalRandom.current().nextLong()),
+                job,
+                hot,
+                parts.stream().map(FilePart::toStored).toList(),
+                fileFilter,
+                deadline.remainingMillis());
+    }
+
+    private @Nullable String standInFor(String node, Task task) {
+        ClusterState state = tools.cluster().state();
+        return local
+                ? null
+                : ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
+    }
+
+    /** No pause comes before the first retry, which usually just needs another node or a newer version. */
+    private void pause(int retries) {
+        if (retries > 0) {
+            long millis = Math.min(MAX_PAUSE_MILLIS, 2L << Math.min(retries, 8));
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.min(millis, deadline.remainingMillis())));
+        }
+        result.check();
+    }
+}

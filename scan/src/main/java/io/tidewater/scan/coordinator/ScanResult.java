@@ -1,0 +1,166 @@
+package io.tidewater.scan.coordinator;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.ScanStatistics;
+import io.tidewater.scan.ScanStatistics.Tier;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchQueue;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanProtocol;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where the pages of a scan's tasks come together for its reader. */
+final class ScanResult implements Scans.Result {
+    private static final long BUFFER_BYTES = 4 << 20;
+
+    private final Engine engine;
+    private final Job job;
+    private final Deadline deadline;
+    private final BatchQueue batches;
+    private final Set<RemoteTask> tasks = ConcurrentHashMap.newKeySet();
+    /** Empty if the scan has ended without running a fragment. */
+    private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
+
+    private final AtomicReference<ScanStatistics> statistics =
+            new AtomicReference<>(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0));
+
+    private volatile boolean failed;
+
+    ScanResult(Engine engine, Job job, Deadline deadline) {
+        this.engine = engine;
+        this.job = job;
+        this.deadline = deadline;
+        this.batches = new BatchQueue(BUFFER_BYTES, deadline);
+        if (job.sql() == null) {
+            columns.complete(Results.columnsOf(job.columns()));
+        }
+    }
+
+    @Override
+    public List<ResultColumn> columns() {
+        if (deadline.await(columns).isEmpty()) {
+            Input none = new Input.Batches(Results.columnsOf(job.columns()), List.of());
+            try (BatchStream empty =
+                    engine.run(Objects.requireNonNull(job.sql()).over(none), deadline)) {
+                columns.obtrudeValue(empty.columns());
+            }
+        }
+        return columns.resultNow();
+    }
+
+    @Override
+    public @Nullable ColumnBatch next() {
+        try {
+            return batches.take();
+        } catch (TidewaterException e) {
+            fail(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public ScanStatistics statistics() {
+        return Objects.requireNonNull(statistics.get());
+    }
+
+    @Override
+    public void close() {
+        fail(QueryErrors.cancelled());
+    }
+
+    Deadline deadline() {
+        return deadline;
+    }
+
+    /** Cancels the task if the scan fails or is closed before it has been read. */
+    void enlist(RemoteTask task) {
+        tasks.add(task);
+    }
+
+    /** Reads a task to its end, unless the scan fails or is closed first. */
+    ScanProtocol.End read(RemoteTask task, Consumer<ColumnBatch> rows) {
+        tasks.add(task);
+        try {
+            check();
+            return task.read(page -> {
+                if (page.columns() != null) {
+                    columns.complete(page.columns());
+                }
+                page.batches().forEach(rows);
+            });
+        } catch (RuntimeException e) {
+            task.cancel();
+            throw e;
+        } finally {
+            tasks.remove(task);
+        }
+    }
+
+    /** Gives rows to the reader. It blocks while the reader is behind. */
+    void put(ColumnBatch batch) {
+        batches.put(batch);
+    }
+
+    void countTask(ScanProtocol.End end) {
+        count(new ScanStatistics(end.hot(), end.cold(), 0, 0));
+    }
+
+    void countPlanning(long startNanos) {
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, (System.nanoTime() - startNanos) / 1_000, 0));
+    }
+
+    void countReplan() {
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1));
+    }
+
+    /** Throws if the scan has failed or been closed. */
+    void check() {
+        batches.check();
+    }
+
+    /** Whether the scan has failed or been closed. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    Engine.Spool newSpool() {
+        return engine.newSpool(List.of());
+    }
+
+    void end() {
+        columns.complete(List.of());
+        batches.end();
+    }
+
+    void fail(TidewaterException failure) {
+        failed = true;
+        batches.fail(failure);
+        columns.completeExceptionally(failure);
+        tasks.forEach(RemoteTask::cancel);
+    }
+
+    private void count(ScanStatistics more) {
+        statistics.accumulateAndGet(
+                more,
+                (sum, next) -> new ScanStatistics(
+                        sum.hot().plus(next.hot()),
+                        sum.cold().plus(next.cold()),
+                        sum.planMicros() + next.planMicros(),
+                        sum.replans() + next.replans()));
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.scan.coordinator;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.worker.Worker;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Coordinates this node's scans. It tells the node's worker of coordinators that have gone, and closes it. */
+public final class ScanService implements Scans, AutoCloseable {
+    private static final int MAX_HEDGES = 8;
+
+    private final Engine engine;
+    private final Scan.Tools tools;
+    private final Worker worker;
+    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
+
+    public ScanService(
+            NodeContext node, Engine engine, Cluster cluster, Catalog catalog, FileCache cache, Worker worker) {
+        this.engine = engine;
+        timer.setRemoveOnCancelPolicy(true);
+        this.tools = new Scan.Tools(
+                node,
+                cluster,
+                catalog,
+                cache,
+                ConcurrentHashMap.newKeySet(),
+                timer,
+                new AtomicLong(node.memoryBytes() / 32),
+                new Semaphore(MAX_HEDGES));
+        this.worker = worker;
+        cluster.subscribe(this::abandonSilentNodes);
+    }
+
+    @Override
+    public Result scan(ScanRequest request, Deadline deadline) {
+        return start(request, false, deadline);
+    }
+
+    @Override
+    public Result scanLocally(ScanRequest request, Deadline deadline) {
+        return start(request, true, deadline);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        tools.tasks().forEach(RemoteTask::cancel);
+        worker.close();
+    }
+
+    private Result start(ScanRequest request, boolean local, Deadline deadline) {
+        TableDefinition table =
+                tools.cluster().state().table(request.cut().tableId()).definition();
+        Job job = Job.of(table, request);
+        ScanResult result = new ScanResult(engine, job, deadline);
+        Thread.startVirtualThread(new Scan(tools, table, request, job, local, result)::run);
+        return result;
+    }
+
+    private void abandonSilentNodes(ClusterState state) {
+        state.members().values().stream()
+                .filter(member -> !ReadPlanner.isRunning(member)
+                        && !member.id().equals(tools.node().nodeId()))
+                .forEach(member -> {
+                    worker.abandon(member.id());
+                    tools.tasks().stream()
+                            .filter(task -> task.node().equals(member.id()))
+                            .forEach(RemoteTask::abandon);
+                });
+    }
+}

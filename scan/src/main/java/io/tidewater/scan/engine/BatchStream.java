@@ -1,0 +1,35 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows that one thread at a time reads once. Only reaching the end proves that they are whole. */
+public interface BatchStream extends AutoCloseable {
+    List<ResultColumn> columns();
+
+    /**
+     * Blocks for the next batch, which has at least one row and its columns in order. It is on the heap, and stays valid.
+     *
+     * @return null at the end
+     */
+    @Nullable
+    ColumnBatch next();
+
+    /** Stops the work. Any thread may call it, more than once; a blocked {@link #next} then fails. */
+    @Override
+    void close();
+
+    /** Reads all that is left, and closes. */
+    default List<ColumnBatch> drain() {
+        try (BatchStream stream = this) {
+            List<ColumnBatch> batches = new ArrayList<>();
+            for (ColumnBatch batch = stream.next(); batch != null; batch = stream.next()) {
+                batches.add(batch);
+            }
+            return batches;
+        }
+    }
+}

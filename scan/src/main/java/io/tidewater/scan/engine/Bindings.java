@@ -1,0 +1,238 @@
+package io.tidewater.scan.engine;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs of one running statement: for each name, the SELECT that stands for it, and the rows behind those. */
+final class Bindings {
+    private final Map<String, String> selects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final Map<String, Integer> plainSlots = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final List<RowSource> sources = new ArrayList<>();
+    private final List<Long> rangeHandles = new ArrayList<>();
+    private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
+    private final ReadWriteLock access = new ReentrantReadWriteLock();
+    private boolean readsFiles;
+    private volatile boolean revoked;
+
+    Bindings(Map<String, Input> inputs) {
+        inputs.forEach((name, input) -> {
+            int slot = sources.size();
+            selects.put(name, select(name, input));
+            if (sources.size() > slot && standsAlone(input, sources.get(slot))) {
+                plainSlots.put(name, slot);
+            }
+        });
+    }
+
+    @Nullable
+    String selectFor(String name) {
+        return selects.get(name);
+    }
+
+    /** The source that is the whole input, whose SELECT therefore need not be parsed, if there is one. */
+    @Nullable
+    Integer plainSlotFor(String name) {
+        return plainSlots.get(name);
+    }
+
+    /** A plain source's columns have their own names, and any other's are numbered. */
+    String columnName(int slot, int column) {
+        return plainSlots.containsValue(slot)
+                ? source(slot).columns().get(column).name()
+                : "c" + column;
+    }
+
+    /** Equal wherever one prepared statement can serve, or null if it names files, which will not come again. */
+    @Nullable
+    Object keyOf(String sql) {
+        return readsFiles
+                ? null
+                : List.of(sql, selects, sources.stream().map(RowSource::columns).toList());
+    }
+
+    RowSource source(int slot) {
+        return sources.get(slot);
+    }
+
+    /** Runs code that reads the inputs' memory, unless that has been taken back. */
+    void whileValid(Runnable reading) {
+        access.readLock().lock();
+        try {
+            if (revoked) {
+                throw QueryErrors.cancelled();
+            }
+            reading.run();
+        } finally {
+            access.readLock().unlock();
+        }
+    }
+
+    /** After this, DuckDB reads no batch of the inputs, even if it has not yet noticed that it was interrupted. */
+    void revoke() {
+        revoked = true;
+        closeStreams();
+        access.writeLock().lock();
+        try {
+            rangeHandles.forEach(RangeFunction::release);
+        } finally {
+            access.writeLock().unlock();
+        }
+    }
+
+    boolean isRevoked() {
+        return revoked;
+    }
+
+    private static boolean standsAlone(Input input, RowSource source) {
+        Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        names.add("");
+        return !(input instanceof Input.TableRows rows
+                        && (rows.floor() != null || !rows.files().isEmpty()))
+                && source.columns().stream()
+                        .allMatch(column -> DuckTypes.isCarriedAsItself(column) && names.add(column.name()));
+    }
+
+    private void closeStreams() {
+        for (BatchStream stream = streams.poll(); stream != null; stream = streams.poll()) {
+            stream.close();
+        }
+    }
+
+    private String select(String name, Input input) {
+        return switch (input) {
+            case Input.Batches(var columns, var batches) -> select(RowSource.of(columns, batches));
+            case Input.Reopened(var columns, var open, long rows) ->
+                select(RowSource.streaming(columns, rows, () -> own(open.get())));
+            case Input.Stream(var stream) -> {
+                AtomicBoolean opened = new AtomicBoolean();
+                yield select(RowSource.streaming(stream.columns(), RowSource.STREAM_ROWS_GUESS, () -> {
+                    if (opened.getAndSet(true)) {
+                        throw new TidewaterException(
+                                ErrorCode.INTERNAL, "Input %s is a stream, and was scanned twice".formatted(name));
+                    }
+                    return own(stream);
+                }));
+            }
+            case Input.TableRows rows -> select(rows);
+        };
+    }
+
+    private BatchStream own(BatchStream stream) {
+        streams.add(stream);
+        if (revoked) {
+            closeStreams();
+        }
+        return stream;
+    }
+
+    private String select(RowSource source) {
+        sources.add(source);
+        List<ResultColumn> columns = source.columns();
+        return "SELECT %s FROM %s(%d)"
+                .formatted(
+                        IntStream.range(0, columns.size())
+                                .mapToObj(index -> DuckTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
+                                        + Identifiers.quote(columns.get(index).name()))
+                                .collect(joining(", ")),
+                        InputFunction.NAME,
+                        sources.size() - 1);
+    }
+
+    private String select(Input.TableRows rows) {
+        Input.Floor floor = rows.floor();
+        List<Column> columns = floor == null ? rows.columns() : with(rows.columns(), floor.time());
+        List<String> parts = new ArrayList<>();
+        rows.files().stream()
+                .filter(files -> !files.paths().isEmpty())
+                .forEach(files -> parts.add(select(columns, files)));
+        if (parts.isEmpty() || !rows.hot().isEmpty()) {
+            parts.add(select(RowSource.hot(columns, rows.hot())));
+        }
+        String union = String.join(" UNION ALL ", parts);
+        if (floor == null) {
+            return union;
+        }
+        String time = "#" + (fieldIndex(columns, floor.time()) + 1);
+        String make = floor.time().type().equals(ColumnType.TIMESTAMPTZ) ? "make_timestamptz" : "make_timestamp";
+        return "SELECT %s FROM (%s) WHERE %s IS NULL OR %s >= %s(CAST('%d' AS BIGINT))"
+                .formatted(names(rows.columns()), union, time, time, make, floor.micros());
+    }
+
+    private String select(List<Column> columns, Input.Files files) {
+        readsFiles = true;
+        List<Column> read = columns;
+        List<String> conditions = new ArrayList<>();
+        if (files.only() != null) {
+            rangeHandles.add(RangeFunction.hold(files.only()));
+            read = with(with(columns, Column.PARTITION), Column.POSITION);
+            conditions.add("%s(%d, %s, %s)"
+                    .formatted(
+                            RangeFunction.NAME,
+                            rangeHandles.getLast(),
+                            inFile(Column.PARTITION),
+                            inFile(Column.POSITION)));
+        }
+        if (files.rows() != null) {
+            conditions.add("file_row_number >= %d AND file_row_number < %d"
+                    .formatted(
+                            files.rows().first(),
+                            files.rows().first() + files.rows().count()));
+        }
+        return "SELECT %s FROM (FROM read_parquet([%s], hive_partitioning = false, schema = MAP {%s})%s)"
+                .formatted(
+                        columns.stream()
+                                .map(column -> inFile(column) + " AS " + Identifiers.quote(column.name()))
+                                .collect(joining(", ")),
+                        files.paths().stream()
+                                .map(path -> literal(path.toString().replaceAll("[\\[*?]", "[$0]")))
+                                .collect(joining(", ")),
+                        read.stream()
+                                .map(column -> "%d: {name: '%s', type: '%s', default_value: NULL}"
+                                        .formatted(column.fieldId(), inFile(column), column.type()))
+                                .collect(joining(", ")),
+                        conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+    }
+
+    /** Not the user's name, which could hide DuckDB's {@code file_row_number}. */
+    private static String inFile(Column column) {
+        return "f" + column.fieldId();
+    }
+
+    private static List<Column> with(List<Column> columns, Column needed) {
+        return fieldIndex(columns, needed) >= 0
+                ? columns
+                : Stream.concat(columns.stream(), Stream.of(needed)).toList();
+    }
+
+    private static int fieldIndex(List<Column> columns, Column wanted) {
+        return columns.stream().map(Column::fieldId).toList().indexOf(wanted.fieldId());
+    }
+
+    private static String names(List<Column> columns) {
+        return columns.stream().map(column -> Identifiers.quote(column.name())).collect(joining(", "));
+    }
+
+    private static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+}

@@ -1,0 +1,65 @@
+package io.tidewater.scan.engine;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
+import java.net.JarURLConnection;
+import java.net.URL;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.jar.JarEntry;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the native library in DuckDB's JDBC jar, once for each process. The unpacked copy serves later starts. */
+final class DuckLibrary {
+    private static @Nullable SymbolLookup symbols;
+
+    private DuckLibrary() {}
+
+    static synchronized void load(Path directory) {
+        if (symbols == null) {
+            try {
+                symbols = SymbolLookup.libraryLookup(unpack(directory), Arena.global());
+            } catch (IOException e) {
+                throw new UncheckedIOException("Cannot unpack DuckDB into " + directory, e);
+            }
+        }
+    }
+
+    static synchronized MemorySegment find(String name) {
+        return Objects.requireNonNull(symbols, "DuckDB is not loaded").findOrThrow(name);
+    }
+
+    private static Path unpack(Path directory) throws IOException {
+        String system = System.getProperty("os.name").toLowerCase(Locale.ROOT).startsWith("mac") ? "macos" : "linux";
+        String processor = System.getProperty("os.arch").equals("aarch64") ? "arm64" : "amd64";
+        URL resource = DuckLibrary.class.getResource("/libduckdb_java.so_%s_%s".formatted(system, processor));
+        if (resource == null) {
+            throw new IOException("DuckDB has no library for %s on %s".formatted(system, processor));
+        }
+        JarEntry entry = ((JarURLConnection) resource.openConnection()).getJarEntry();
+        Path library = directory.resolve("libduckdb-%08x.so".formatted(entry.getCrc()));
+        // A damaged copy would crash the process, or compute wrong answers.
+        if (Files.exists(library) && FileUtils.checksumCRC32(library.toFile()) == entry.getCrc()) {
+            return library;
+        }
+        Path partial = Files.createDirectories(directory).resolve("libduckdb.partial");
+        try (InputStream packed = resource.openStream()) {
+            Files.copy(packed, partial, StandardCopyOption.REPLACE_EXISTING);
+        }
+        // Without the sync, a power loss could leave zeros under the final name.
+        try (FileChannel written = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+            written.force(true);
+        }
+        return Files.move(partial, library, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

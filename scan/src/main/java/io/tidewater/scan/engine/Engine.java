@@ -1,0 +1,54 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import java.util.List;
+
+/**
+ * Runs SQL on this node. Any thread may call, virtual ones too, and calls block. The time zone is UTC.
+ *
+ * <p>Every failure is a {@code TidewaterException}: INVALID_SQL with DuckDB's message, OVERLOADED or TOO_LARGE when
+ * memory or spill space runs out, TIMEOUT at the deadline, or whatever an input or a function threw.
+ */
+public interface Engine {
+    /**
+     * The types of a statement.
+     *
+     * @param parameters {@code $1} first; one whose type nothing decides is TEXT
+     */
+    record Description(List<ResultColumn> parameters, List<ResultColumn> columns) {}
+
+    /** Rows in memory or on disk, which statements can read any number of times until this is closed. */
+    interface Spool extends AutoCloseable {
+        /** Returns false, having added nothing, if there is no room. Nothing may be added once it has been read. */
+        boolean add(ColumnBatch batch);
+
+        BatchStream read();
+
+        Input input();
+
+        long rowCount();
+
+        @Override
+        void close();
+    }
+
+    /**
+     * Binds one statement and returns its result, which is computed as it is read. Lists and files among the inputs must stay
+     * valid until the result is closed. Streams that it has begun to read are closed with it.
+     */
+    BatchStream run(Statement statement, Deadline deadline);
+
+    /** Binds a statement without running it. Its inputs are not read, and its parameters may be left out. */
+    Description describe(Statement statement, Deadline deadline);
+
+    /** Reads a stream to its end and closes it. Small results stay in memory, and large ones spill to disk. */
+    Spool materialize(BatchStream stream);
+
+    /** An empty spool, for one thread to fill. */
+    Spool newSpool(List<ResultColumn> columns);
+
+    /** Makes a function known to all later statements. */
+    void register(ScalarFunction function);
+}

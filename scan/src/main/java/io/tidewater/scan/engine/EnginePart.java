@@ -1,0 +1,38 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.columns.parquet.TableFiles;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.objects.FileCache;
+import java.util.List;
+
+/** What a node computes with: DuckDB and the Parquet writer. It needs no other node. */
+public final class EnginePart implements AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = DuckEngine.SETTINGS;
+
+    private final DuckEngine engine;
+    private final ParquetFiles parquetFiles;
+
+    private EnginePart(NodeContext node, FileCache cache) {
+        engine = new DuckEngine(node);
+        parquetFiles = new TableFiles(cache::scratchFile, node.memoryBytes());
+    }
+
+    public static EnginePart start(NodeContext node, FileCache cache) {
+        return new EnginePart(node, cache);
+    }
+
+    public Engine engine() {
+        return engine;
+    }
+
+    public ParquetFiles parquetFiles() {
+        return parquetFiles;
+    }
+
+    @Override
+    public void close() {
+        engine.close();
+    }
+}

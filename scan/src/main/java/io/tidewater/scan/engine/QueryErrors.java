@@ -1,0 +1,27 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+
+/** The ways in which running a query fails, wherever that happens. */
+public final class QueryErrors {
+    private static final long RETRY_MILLIS = 500;
+
+    private QueryErrors() {}
+
+    /** A failure with the retry hint that its code needs. */
+    public static TidewaterException of(ErrorCode code, String message) {
+        Problem problem = Problem.of(code, message);
+        boolean hinted = code == ErrorCode.OVERLOADED || code == ErrorCode.UNAVAILABLE;
+        return (hinted ? problem.withRetryAfterMillis(RETRY_MILLIS) : problem).toException();
+    }
+
+    public static TidewaterException cancelled() {
+        return of(ErrorCode.UNAVAILABLE, "The query was cancelled");
+    }
+
+    public static TidewaterException timedOut() {
+        return of(ErrorCode.TIMEOUT, "The query did not finish in time");
+    }
+}

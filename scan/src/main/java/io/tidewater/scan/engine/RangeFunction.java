@@ -1,0 +1,58 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.ColumnType;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+
+/**
+ * The SQL function {@code (handle, _partition, _position)} that tells whether a row lies in a set of ranges. Spelling out
+ * thousands of ranges in SQL would take longer to parse than most scans take to run.
+ */
+final class RangeFunction {
+    static final String NAME = "tidewater_in_ranges";
+    private static final Handles<RangeLookup> RANGES = new Handles<>();
+
+    private RangeFunction() {}
+
+    static long hold(PositionRanges ranges) {
+        return RANGES.hold(new RangeLookup(ranges));
+    }
+
+    static void release(long handle) {
+        RANGES.release(handle);
+    }
+
+    static void register(long connection, Arena arena) {
+        JavaFunctions.register(
+                connection,
+                NAME,
+                List.of(ColumnType.BIGINT, ColumnType.INTEGER, ColumnType.BIGINT),
+                ColumnType.BOOLEAN,
+                (_, chunk, output) -> apply(chunk, output),
+                arena);
+    }
+
+    private static void apply(long chunk, long output) {
+        long rows = Duck.DATA_CHUNK_GET_SIZE.call(chunk);
+        if (rows == 0) {
+            return;
+        }
+        RangeLookup ranges = RANGES.get(Duck.MEMORY.get(ColumnBatch.LONG, data(chunk, 0)));
+        long partitions = data(chunk, 1);
+        long positions = data(chunk, 2);
+        long results = Duck.VECTOR_GET_DATA.call(output);
+        for (long row = 0; row < rows; row++) {
+            boolean inside = ranges.contains(
+                    Duck.MEMORY.get(ColumnBatch.INT, partitions + 4 * row),
+                    Duck.MEMORY.get(ColumnBatch.LONG, positions + 8 * row));
+            Duck.MEMORY.set(ValueLayout.JAVA_BOOLEAN, results + row, inside);
+        }
+    }
+
+    private static long data(long chunk, int column) {
+        return Duck.VECTOR_GET_DATA.call(Duck.DATA_CHUNK_GET_VECTOR.call(chunk, column));
+    }
+}

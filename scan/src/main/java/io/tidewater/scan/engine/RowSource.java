@@ -1,0 +1,78 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.log.HotBatch;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that Java feeds to DuckDB.
+ *
+ * @param fields the columns' field IDs, or null if batches match the columns by order
+ * @param estimatedRows for the optimizer
+ */
+record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estimatedRows, Supplier<Pieces> open) {
+    static final long STREAM_ROWS_GUESS = 1_000_000;
+
+    /** One pass over the rows. */
+    interface Pieces {
+        /** Null at the end. It may block. */
+        @Nullable
+        HotBatch next();
+    }
+
+    static RowSource of(List<ResultColumn> columns, List<ColumnBatch> batches) {
+        return new RowSource(
+                columns, null, batches.stream().mapToLong(ColumnBatch::rowCount).sum(), () -> {
+                    Iterator<ColumnBatch> rest = batches.iterator();
+                    return () -> rest.hasNext() ? whole(rest.next()) : null;
+                });
+    }
+
+    static RowSource streaming(List<ResultColumn> columns, long estimatedRows, Supplier<BatchStream> open) {
+        return new RowSource(columns, null, estimatedRows, () -> {
+            BatchStream stream = open.get();
+            return () -> {
+                ColumnBatch batch = stream.next();
+                return batch == null ? null : whole(batch);
+            };
+        });
+    }
+
+    static RowSource hot(List<Column> columns, List<HotBatch> batches) {
+        return new RowSource(
+                Results.columnsOf(columns),
+                columns.stream().mapToInt(Column::fieldId).toArray(),
+                batches.stream().mapToLong(HotBatch::rowCount).sum(),
+                () -> {
+                    Iterator<HotBatch> rest = batches.iterator();
+                    return () -> rest.hasNext() ? rest.next() : null;
+                });
+    }
+
+    /** Copies rows of a piece into the vector of one column. */
+    void copy(int column, HotBatch piece, int from, int count, VectorWriter out, int at) {
+        if (fields == null) {
+            out.copy(piece.batch().column(column), from, count, at);
+        } else if (fields[column] == Column.PARTITION.fieldId()) {
+            out.fillInts(piece.partition(), count, at);
+        } else if (fields[column] == Column.POSITION.fieldId()) {
+            out.fillSequence(piece.firstPosition() + from, count, at);
+        } else {
+            int index = piece.batch().indexOf(fields[column]);
+            if (index < 0) {
+                out.fillNulls(count, at);
+            } else {
+                out.copy(piece.batch().column(index), from, count, at);
+            }
+        }
+    }
+
+    private static HotBatch whole(ColumnBatch batch) {
+        return new HotBatch(0, 0, batch, 0, batch.rowCount());
+    }
+}

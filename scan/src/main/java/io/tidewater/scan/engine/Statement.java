@@ -1,0 +1,18 @@
+package io.tidewater.scan.engine;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One SQL statement with all that it reads.
+ *
+ * @param parameters {@code $1} first: null, or a class that {@code ColumnVector.valueAt} returns. A String is taken as
+ *     a quoted literal would be. Those that the text does not use are ignored
+ * @param inputs by the unqualified table name that the text uses, without regard to case
+ */
+public record Statement(String sql, List<? extends @Nullable Object> parameters, Map<String, Input> inputs) {
+    public static Statement of(String sql) {
+        return new Statement(sql, List.of(), Map.of());
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidewater.scan.task;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Parameters;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all tasks of a scan have in common. It stands alone, so a worker need not know the table's latest definition.
+ *
+ * @param filtered the columns that the filters name
+ * @param key the table's key, if a filter names values of it
+ * @param picksRows whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself
+ * @param sql null to send the rows themselves
+ */
+public record Job(
+        long tableId,
+        List<Column> columns,
+        List<Column> filtered,
+        List<ColumnFilter> filters,
+        @Nullable Column key,
+        boolean picksRows,
+        Input.@Nullable Floor floor,
+        @Nullable Sql sql) {
+    /** A fragment as it travels. */
+    public record Sql(
+            String text,
+            String inputName,
+            ColumnBatch parameters,
+            Map<String, Input.Batches> broadcast,
+            @Nullable Rollup rollup) {
+        public static Sql of(ScanRequest.Fragment fragment) {
+            Map<String, Input.Batches> broadcast = new HashMap<>();
+            fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
+            return new Sql(
+                    fragment.statement().sql(),
+                    fragment.inputName(),
+                    Parameters.toRow(fragment.statement().parameters()),
+                    broadcast,
+                    fragment.rollup());
+        }
+
+        public Statement over(Input rows) {
+            Map<String, Input> inputs = new HashMap<>(broadcast);
+            inputs.put(inputName, rows);
+            return new Statement(text, Parameters.fromRow(parameters), inputs);
+        }
+    }
+
+    public static Job of(TableDefinition table, ScanRequest request) {
+        // Field IDs never change, so an earlier version serves if this node has not yet heard of the cut's.
+        Schema schema = table.schema(
+                Math.min(request.cut().schemaVersion(), table.schemas().size()));
+        List<Column> filtered = Stream.of(
+                        List.of(Column.PARTITION, Column.POSITION), request.columns(), schema.columns())
+                .flatMap(List::stream)
+                .filter(column -> request.filters().stream().anyMatch(filter -> filter.fieldId() == column.fieldId()))
+                .toList();
+        RowFilter filter = new RowFilter(filtered, request.filters(), List.of(), _ -> {});
+        Column key =
+                filter.namesValuesOf(table.keyFieldId()) ? table.keyColumn().orElse(null) : null;
+        // The fragment for rows that a view has not reached has no WHERE, so DuckDB would group and send them all.
+        boolean fewOfRanges =
+                request.only() != null && filtered.stream().anyMatch(column -> filter.namesValuesOf(column.fieldId()));
+        return new Job(
+                table.id(),
+                request.columns(),
+                filtered,
+                request.filters(),
+                key,
+                key != null || fewOfRanges || request.fragment() == null,
+                Input.Floor.of(table.timeColumn().orElse(null), request.cut().retentionFloorMicros()),
+                request.fragment() == null ? null : Sql.of(request.fragment()));
+    }
+
+    /** A filter that gives the fragment's result by itself, or null if none can. */
+    public @Nullable RowFilter rollup(Consumer<ColumnBatch> batches) {
+        if (sql == null || sql.rollup() == null) {
+            return null;
+        }
+        RowFilter filter = filter(batches);
+        return filter.rollUp(sql.rollup()) ? filter : null;
+    }
+
+    public RowFilter filter(Consumer<ColumnBatch> batches) {
+        RowFilter filter = new RowFilter(filtered, filters, columns, batches);
+        if (floor != null) {
+            filter.dropBefore(floor.time(), floor.micros());
+        }
+        return filter;
+    }
+}

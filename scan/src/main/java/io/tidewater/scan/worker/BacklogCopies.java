@@ -1,0 +1,151 @@
+package io.tidewater.scan.worker;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a long backlog cheap to query. The log has rows in the order of arrival, so a query would read all of it. When a
+ * table that is being read has waited too long for the store, its leader therefore copies the backlog to local files that
+ * are sorted and bounded like sealed ones. They serve only queries: the log stays the truth, and a restart forgets them.
+ */
+final class BacklogCopies {
+    /** Each sweep is {@link HotKeys#SWEEP_MILLIS} after the last, so this is twice the usual time between seals. */
+    static final int LATE_SWEEPS = 15;
+
+    private static final int MAX_IDLE_SWEEPS = 600;
+
+    /** Copying stops while the disk has less room than this many stretches, which leaves it to the log. */
+    private static final int SPARE_STRETCHES = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(BacklogCopies.class);
+
+    /** @param stretchBytes of the log, for each file */
+    record Parts(
+            Cluster cluster, HotTier hotTier, Catalog catalog, ParquetFiles parquet, Path disk, long stretchBytes) {}
+
+    private final Parts parts;
+    private final Map<Long, Watch> tables = new ConcurrentHashMap<>();
+
+    /** A table that has been read. But for the volatile field, sweeps own it. */
+    private static final class Watch {
+        final TableCopies copies;
+        volatile boolean read;
+        int idleSweeps;
+        long @Nullable [] lastBoundary;
+
+        /** Rows that were not durable {@link #waitedSweeps} ago, and still are not. */
+        PositionRanges waiting = PositionRanges.EMPTY;
+
+        int waitedSweeps;
+
+        Watch(TableCopies copies) {
+            this.copies = copies;
+        }
+    }
+
+    BacklogCopies(Parts parts) {
+        this.parts = parts;
+    }
+
+    /** The copies that hold any of these ranges. Any thread may call. */
+    TableCopies.Reading open(long tableId, PositionRanges wanted) {
+        Watch table = tables.computeIfAbsent(tableId, _ -> new Watch(new TableCopies(parts.hotTier(), tableId)));
+        table.read = true;
+        return table.copies.open(wanted);
+    }
+
+    /** By partition, the position up to which lookups need not read the log, or null if that is unknown. */
+    long @Nullable [] boundary(long tableId) {
+        long[] durable = parts.catalog().knownBoundary(tableId);
+        Watch table = tables.get(tableId);
+        return durable == null || table == null ? durable : table.copies.extend(durable);
+    }
+
+    long sizeBytes() {
+        return tables.values().stream()
+                .mapToLong(table -> table.copies.sizeBytes())
+                .sum();
+    }
+
+    /** Deletes copies of durable rows, and makes new ones. It may take long. */
+    synchronized void sweep() {
+        tables.forEach((tableId, table) -> {
+            try {
+                sweep(tableId, table);
+            } catch (IOException | RuntimeException e) {
+                LOG.warn(
+                        "Cannot copy the backlog of table {}, so queries read it from the log: {}",
+                        tableId,
+                        e.toString());
+                table.waitedSweeps = 0;
+            }
+        });
+    }
+
+    private void sweep(long tableId, Watch table) throws IOException {
+        long[] boundary = parts.catalog().knownBoundary(tableId);
+        if (!parts.cluster().state().tables().containsKey(tableId)) {
+            table.copies.dropAll();
+            tables.remove(tableId);
+            return;
+        }
+        // Coordinators may be a version behind, so copies stay for one more sweep.
+        if (table.lastBoundary != null) {
+            table.copies.dropWithin(table.lastBoundary);
+        }
+        table.lastBoundary = boundary;
+        table.idleSweeps = table.read ? 0 : table.idleSweeps + 1;
+        table.read = false;
+        if (boundary == null) {
+            return;
+        }
+        PositionRanges backlog =
+                PositionRanges.between(boundary, parts.hotTier().ledPositions(tableId));
+        table.waiting = table.waiting.intersect(backlog);
+        if (table.waiting.isEmpty()) {
+            table.waiting = backlog;
+            table.waitedSweeps = 0;
+        } else if (++table.waitedSweeps >= LATE_SWEEPS && table.idleSweeps < MAX_IDLE_SWEEPS) {
+            while (!Thread.currentThread().isInterrupted()
+                    && hasRoom()
+                    && copyStretch(tableId, table.copies, backlog)) {
+                long[] durable = parts.catalog().knownBoundary(tableId);
+                backlog = durable == null ? backlog : backlog.minus(PositionRanges.upTo(durable));
+            }
+        }
+    }
+
+    /** Returns false if less than a whole stretch is left, since many small files would be slower than the log. */
+    private boolean copyStretch(long tableId, TableCopies copies, PositionRanges backlog) {
+        try (HotRows rows = parts.hotTier().pin(tableId, copies.missingOf(backlog), parts.stretchBytes())) {
+            long bytes = rows.batches().stream()
+                    .mapToLong(hot -> hot.batch().sizeBytes())
+                    .sum();
+            // Read after the pin, so that the schema is no older than any batch's.
+            TablePlacement table = parts.cluster().state().tables().get(tableId);
+            boolean more = !copies.missingOf(backlog).minus(rows.covered()).isEmpty();
+            if (table == null || bytes == 0 || !(more || bytes >= parts.stretchBytes())) {
+                return false;
+            }
+            copies.add(parts.parquet().seal(table.definition(), rows), rows);
+            return true;
+        }
+    }
+
+    private boolean hasRoom() throws IOException {
+        return Files.getFileStore(parts.disk()).getUsableSpace() > SPARE_STRETCHES * parts.stretchBytes();
+    }
+}

@@ -1,0 +1,108 @@
+package io.tidewater.scan.worker;
+
+import io.tidewater.columns.filter.KeyIndex;
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link KeyIndex} for each table in which keys are being looked up. A lookup first indexes the rows that have come
+ * since the last, so the write path pays nothing, and neither does a table that nobody looks into.
+ */
+final class HotKeys {
+    static final long SWEEP_MILLIS = 2_000;
+    private static final int MAX_IDLE_SWEEPS = 30;
+
+    private final HotTier hotTier;
+    private final BacklogCopies copies;
+    private final AtomicLong freeBytes;
+    private final Map<Long, Table> tables = new ConcurrentHashMap<>();
+
+    HotKeys(HotTier hotTier, BacklogCopies copies, long maxBytes) {
+        this.hotTier = hotTier;
+        this.copies = copies;
+        this.freeBytes = new AtomicLong(maxBytes);
+    }
+
+    /** The part of {@code wanted} that may hold the filter's keys. The rest is known to hold none. */
+    PositionRanges candidates(long tableId, Column key, RowFilter filter, PositionRanges wanted) {
+        return tables.computeIfAbsent(tableId, Table::new).candidates(key, filter, wanted);
+    }
+
+    /** Forgets rows that were durable or copied at the previous sweep, since coordinators may be a version behind. */
+    void sweep() {
+        tables.values().removeIf(Table::sweep);
+    }
+
+    private final class Table {
+        private final long tableId;
+        private KeyIndex index = new KeyIndex();
+        private PositionRanges indexed = PositionRanges.EMPTY;
+        private PositionRanges forgotten = PositionRanges.EMPTY;
+        private long @Nullable [] lastBoundary;
+        private long sizeBytes;
+        private int idleSweeps;
+
+        Table(long tableId) {
+            this.tableId = tableId;
+        }
+
+        synchronized PositionRanges candidates(Column key, RowFilter filter, PositionRanges wanted) {
+            if (idleSweeps > MAX_IDLE_SWEEPS) {
+                return wanted;
+            }
+            idleSweeps = 0;
+            PositionRanges fresh = wanted.minus(indexed).minus(forgotten);
+            if (!fresh.isEmpty() && freeBytes.get() > 0) {
+                // Others wait for this lock, so a long backlog is indexed a step with each lookup.
+                try (HotRows rows = hotTier.pin(tableId, fresh, 4 * TaskRun.PIN_STEP_BYTES)) {
+                    addAll(key, rows);
+                }
+            }
+            return wanted.minus(indexed.minus(index.find(key, filter)));
+        }
+
+        /** Rows that the budget has no room for stay unindexed, so every lookup reads them. */
+        private void addAll(Column key, HotRows rows) {
+            PositionRanges added = rows.covered();
+            int count = 0;
+            for (HotBatch batch : rows.batches()) {
+                if (++count % 256 == 0 && !account()) {
+                    added = added.onlyPartitions(partition -> partition < batch.partition());
+                    break;
+                }
+                index.add(key, batch);
+            }
+            account();
+            indexed = indexed.plus(added);
+        }
+
+        /** Returns whether it has been given up. */
+        synchronized boolean sweep() {
+            if (++idleSweeps > MAX_IDLE_SWEEPS) {
+                index = new KeyIndex();
+            } else if (lastBoundary != null) {
+                forgotten = PositionRanges.upTo(lastBoundary);
+                indexed = indexed.minus(forgotten);
+                index.forget(lastBoundary);
+            }
+            lastBoundary = copies.boundary(tableId);
+            account();
+            return idleSweeps > MAX_IDLE_SWEEPS;
+        }
+
+        /** Returns whether there is room for more. */
+        private boolean account() {
+            long before = sizeBytes;
+            sizeBytes = index.sizeBytes();
+            return freeBytes.addAndGet(before - sizeBytes) > 0;
+        }
+    }
+}

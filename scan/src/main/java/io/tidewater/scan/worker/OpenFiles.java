@@ -1,0 +1,156 @@
+package io.tidewater.scan.worker;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.columns.parquet.FileSource;
+import io.tidewater.columns.parquet.Footer;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.task.ScanProtocol.StoredFile;
+import io.tidewater.spi.objects.FileCache;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A task's files, leased from the cache until this is closed. */
+final class OpenFiles implements AutoCloseable {
+    /** What a node's tasks share. */
+    record Shared(FileCache cache, Cache<String, Footer> footers) {
+        static Shared of(FileCache cache, long footerBytes) {
+            return new Shared(cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes));
+        }
+    }
+
+    /** Fetches what is needed of one file. */
+    interface Preparation<T> {
+        T prepare(FileSource file, Footer footer) throws IOException;
+    }
+
+    /** Where the files' bytes come from. */
+    interface Origin {
+        FileSource open(StoredFile file);
+
+        /** Makes sure that a retry does not meet the same bytes. */
+        void discard(StoredFile file);
+    }
+
+    private record Cached(FileCache cache, Deadline deadline) implements Origin {
+        @Override
+        public FileSource open(StoredFile file) {
+            return new FileSource(cache, file.key(), file.sizeBytes(), deadline);
+        }
+
+        @Override
+        public void discard(StoredFile file) {
+            cache.forget(file.key(), file.sizeBytes());
+        }
+    }
+
+    private final Shared shared;
+    private final Origin origin;
+    private final List<StoredFile> files;
+    private final List<FileSource> sources;
+
+    OpenFiles(Shared shared, List<StoredFile> files, Origin origin) {
+        this.shared = shared;
+        this.origin = origin;
+        this.files = files;
+        this.sources = files.stream().map(origin::open).toList();
+    }
+
+    static Origin inStore(Shared shared, Deadline deadline) {
+        return new Cached(shared.cache(), deadline);
+    }
+
+    /**
+     * The error for a file that could not be decoded. Its cached copy may be damaged, so that is dropped, and the
+     * coordinator's retry fetches it afresh.
+     */
+    TidewaterException unreadable(int index, Exception cause) {
+        StoredFile file = files.get(index);
+        if (!(cause instanceof FileSystemException)) {
+            shared.footers().invalidate(file.key());
+            origin.discard(file);
+        }
+        return QueryErrors.of(ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(file.key(), cause));
+    }
+
+    /** Cached files are quickest one after another. Once one has had to be fetched, the rest go in parallel. */
+    <T> List<T> prepare(Preparation<T> preparation) {
+        List<T> prepared = new ArrayList<>();
+        boolean fetched = false;
+        while (prepared.size() < files.size() && !fetched) {
+            int index = prepared.size();
+            // A footer that is not known may well be far away too, and waiting for it alone would add a round trip.
+            if (index + 1 < files.size() && !isKnown(index) && !isKnown(index + 1)) {
+                break;
+            }
+            prepared.add(prepare(index, preparation));
+            fetched = sources.get(index).fetchedBytes() > 0;
+        }
+        return finishInParallel(prepared, preparation);
+    }
+
+    /** For a preparation that is real work even on a cached file. */
+    <T> List<T> prepareInParallel(Preparation<T> preparation) {
+        return finishInParallel(new ArrayList<>(), preparation);
+    }
+
+    private <T> List<T> finishInParallel(List<T> prepared, Preparation<T> preparation) {
+        if (prepared.size() < files.size()) {
+            List<CompletableFuture<T>> rest = new ArrayList<>();
+            try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int next = prepared.size(); next < files.size(); next++) {
+                    int index = next;
+                    rest.add(CompletableFuture.supplyAsync(() -> prepare(index, preparation), threads));
+                }
+            }
+            rest.forEach(future -> prepared.add(future.join()));
+        }
+        return prepared;
+    }
+
+    long fetchedBytes() {
+        return sources.stream().mapToLong(FileSource::fetchedBytes).sum();
+    }
+
+    @Override
+    public void close() {
+        sources.forEach(FileSource::close);
+    }
+
+    private boolean isKnown(int index) {
+        return shared.footers().asMap().containsKey(files.get(index).key());
+    }
+
+    private <T> T prepare(int index, Preparation<T> preparation) {
+        FileSource source = sources.get(index);
+        String key = files.get(index).key();
+        try {
+            Footer footer = shared.footers().getIfPresent(key);
+            if (footer == null) {
+                footer = Footer.read(source);
+                shared.footers().put(key, footer);
+            }
+            return preparation.prepare(
+                    source,
+                    footer.within(files.get(index).fromByte(), files.get(index).toByte()));
+        } catch (IOException | IndexOutOfBoundsException e) {
+            throw unreadable(index, e);
+        } catch (TidewaterException e) {
+            // NOT_FOUND would blame the request, and end the scan before it has tried a newer version.
+            throw e.code() == ErrorCode.NOT_FOUND
+                    ? new TidewaterException(ErrorCode.UNAVAILABLE, e.problem().message(), e)
+                    : e;
+        } finally {
+            source.release();
+        }
+    }
+}

@@ -1,0 +1,299 @@
+package io.tidewater.scan.worker;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.parquet.FileRead;
+import io.tidewater.columns.parquet.Footer;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.ScanStatistics.Tier;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.RangeLookup;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.task.Job;
+import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.task.ScanProtocol.StoredFile;
+import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.scan.task.Tiling;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.HotTier;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out one task on a worker's thread: first its hot ranges, then its files. */
+final class TaskRun {
+    /** Pinned rows hold up the log, so a reader that stalls for this long loses its query. */
+    private static final long MAX_PINNED_WAIT_MILLIS = 60_000;
+
+    private static final long PIN_CHECK_MILLIS = 100;
+
+    /** The log is read this much at a time, so a task on a long backlog can be cancelled and holds little. */
+    static final long PIN_STEP_BYTES = 64 << 20;
+
+    /** Rows picked in Java go to the fragment in sets of this size. */
+    private static final long MAX_PICKED_BYTES = 8 << 20;
+
+    /**
+     * What a node's tasks work with.
+     *
+     * @param maxRollupRows a rollup runs on one thread, so beyond this DuckDB is quicker with its many
+     */
+    record Tools(
+            Engine engine,
+            HotTier hotTier,
+            HotKeys hotKeys,
+            BacklogCopies copies,
+            OpenFiles.Shared files,
+            KeptRollups rollups,
+            long maxRollupRows,
+            Semaphore pinning) {}
+
+    private final Tools tools;
+    private final Task task;
+    private final Job job;
+    private final Exchange exchange;
+    private final RowFilter filter;
+    private final boolean picksRows;
+    /** Null unless the task is a rollup that reads more than a few keys. */
+    private final KeptRollups.@Nullable Use kept;
+
+    private List<ColumnBatch> picked = new ArrayList<>();
+    private long pickedBytes;
+    private int fragments;
+    private long hotRows;
+    private long hotBytes;
+
+    TaskRun(Tools tools, Task task, Exchange exchange) {
+        this.tools = tools;
+        this.task = task;
+        this.job = task.job();
+        this.exchange = exchange;
+        RowFilter rollup = job.rollup(exchange::add);
+        this.picksRows = job.picksRows() || rollup != null;
+        this.filter = rollup != null ? rollup : job.filter(job.sql() == null ? exchange::add : this::pick);
+        this.kept = rollup == null || job.key() != null
+                ? null
+                : tools.rollups()
+                        .useFor(
+                                job,
+                                Objects.requireNonNull(
+                                        Objects.requireNonNull(job.sql()).rollup()),
+                                exchange::add);
+    }
+
+    /**
+     * Pinning verifies every record, from disk if the backlog has outgrown memory. So only a few tasks do it at a time,
+     * and those that are given up while they wait go no further.
+     */
+    private HotRows pinInTurn(PositionRanges ranges) {
+        try {
+            do {
+                exchange.check();
+            } while (!tools.pinning().tryAcquire(PIN_CHECK_MILLIS, TimeUnit.MILLISECONDS));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
+        }
+        try {
+            return tools.hotTier().pin(job.tableId(), ranges, PIN_STEP_BYTES);
+        } finally {
+            tools.pinning().release();
+        }
+    }
+
+    void run() {
+        long startNanos = System.nanoTime();
+        Tier copied = Tier.NONE;
+        PositionRanges inLog = task.hot();
+        if (!inLog.isEmpty()) {
+            try (TableCopies.Reading copies = tools.copies().open(job.tableId(), inLog)) {
+                if (!copies.files().isEmpty()) {
+                    copied = readFiles(copies.files(), copies.fileFilter(), copies);
+                    inLog = inLog.minus(copies.ranges());
+                }
+            }
+        }
+        PositionRanges missing = inLog.isEmpty() ? inLog : readLog(candidatesIn(inLog));
+        Tier hot = new Tier(
+                fragments,
+                copied.files(),
+                hotBytes + copied.bytes(),
+                0,
+                hotRows + copied.rows(),
+                microsSince(startNanos));
+        Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
+        exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
+    }
+
+    private Tier readCold() {
+        Supplier<Tier> read = () -> {
+            exchange.check();
+            return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
+        };
+        return kept == null || task.fileFilter() != null
+                ? read.get()
+                : kept.inTurn(task.files(), exchange.deadline(), read);
+    }
+
+    private PositionRanges candidatesIn(PositionRanges ranges) {
+        if (job.key() != null) {
+            return tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges);
+        }
+        return kept == null ? ranges : kept.sendHot(ranges);
+    }
+
+    /** Returns the part that the log does not have. */
+    private PositionRanges readLog(PositionRanges wanted) {
+        if (wanted.isEmpty()) {
+            return wanted;
+        }
+        exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
+        PositionRanges unread = wanted;
+        for (boolean found = true; found && !unread.isEmpty(); ) {
+            try (HotRows rows = pinInTurn(unread)) {
+                new Tiling(unread).cover(rows.covered());
+                unread = unread.minus(rows.covered());
+                found = !rows.covered().isEmpty();
+                readHot(rows.batches());
+            }
+        }
+        if (picksRows) {
+            if (kept != null) {
+                kept.keepHot(wanted.minus(unread), filter);
+            }
+            finishPicking();
+        }
+        exchange.bePatientFor(Long.MAX_VALUE);
+        return unread;
+    }
+
+    private void readHot(List<HotBatch> batches) {
+        for (HotBatch batch : batches) {
+            hotRows += batch.rowCount();
+            hotBytes += batch.batch().sizeBytes();
+        }
+        if (picksRows) {
+            filter.addAll(batches, exchange::check);
+        } else if (!batches.isEmpty()) {
+            runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
+        }
+    }
+
+    /** @param only the positions to read, or null for all */
+    private Tier readFiles(List<StoredFile> stored, @Nullable PositionRanges only, OpenFiles.Origin origin) {
+        long startNanos = System.nanoTime();
+        fragments = 0;
+        List<StoredFile> unread = new ArrayList<>();
+        for (StoredFile file : stored) {
+            if (kept == null || only != null || !kept.sendFile(file)) {
+                unread.add(file);
+            }
+        }
+        try (OpenFiles files = new OpenFiles(tools.files(), unread, origin)) {
+            OptionalLong scanned = picksRows ? OptionalLong.empty() : scanInEngine(files, only);
+            long rows = scanned.orElseGet(() -> pickFrom(files, unread, only));
+            long begun = stored.stream().filter(file -> file.fromByte() == 0).count();
+            long bytes = stored.stream().mapToLong(StoredFile::wantedBytes).sum();
+            return new Tier(fragments, begun, bytes, files.fetchedBytes(), rows, microsSince(startNanos));
+        }
+    }
+
+    /**
+     * Returns how many rows it read. It does nothing and returns none if a file has a wider type than the cut's: DuckDB
+     * would narrow every row of it, and fail on a later row that does not fit.
+     */
+    private OptionalLong scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
+        record Ready(Footer footer, @Nullable Path path) {}
+        List<Integer> fields = job.filter(_ -> {}).fieldsRead(only != null);
+        List<Ready> all = files.prepareInParallel((file, footer) -> {
+            if (footer.rowCount() == 0 || !footer.fitsIn(job.columns())) {
+                return new Ready(footer, null);
+            }
+            Path path = file.fetch(footer.piecesFor(fields));
+            footer.verify(file, fields);
+            return new Ready(footer, path);
+        });
+        List<Path> whole = new ArrayList<>();
+        List<Input.Files> inputs = new ArrayList<>(List.of(new Input.Files(whole, only)));
+        for (Ready file : all) {
+            Footer footer = file.footer();
+            if (file.path() == null && footer.rowCount() > 0) {
+                return OptionalLong.empty();
+            } else if (file.path() != null && footer.isWhole()) {
+                whole.add(file.path());
+            } else if (file.path() != null) {
+                inputs.add(new Input.Files(
+                        List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
+            }
+        }
+        runFragment(new Input.TableRows(job.columns(), List.of(), inputs, job.floor()));
+        return OptionalLong.of(
+                all.stream().mapToLong(file -> file.footer().rowCount()).sum());
+    }
+
+    /** Returns how many rows were in the pages that it read. */
+    private long pickFrom(OpenFiles files, List<StoredFile> stored, @Nullable PositionRanges ranges) {
+        RowFilter.Positions only = ranges == null ? null : new RangeLookup(ranges)::contains;
+        List<FileRead> reads = files.prepare((file, footer) -> new FileRead(file, footer, filter, only));
+        long rows = reads.stream().mapToLong(FileRead::rowCount).sum();
+        if (picksRows && !job.picksRows() && rows > tools.maxRollupRows()) {
+            OptionalLong scanned = scanInEngine(files, ranges);
+            if (scanned.isPresent()) {
+                return scanned.getAsLong();
+            }
+        }
+        for (int index = 0; index < reads.size(); index++) {
+            try {
+                reads.get(index).run(exchange::check);
+            } catch (IOException | IndexOutOfBoundsException e) {
+                throw files.unreadable(index, e);
+            }
+            if (kept != null && only == null) {
+                kept.keepFile(stored.get(index), filter);
+            }
+        }
+        finishPicking();
+        return rows;
+    }
+
+    private void pick(ColumnBatch batch) {
+        picked.add(batch);
+        pickedBytes += batch.sizeBytes();
+        if (pickedBytes >= MAX_PICKED_BYTES) {
+            runFragmentOnPicked();
+        }
+    }
+
+    private void finishPicking() {
+        filter.flush();
+        if (!picked.isEmpty()) {
+            runFragmentOnPicked();
+        }
+    }
+
+    private void runFragmentOnPicked() {
+        runFragment(new Input.Batches(Results.columnsOf(job.columns()), picked));
+        picked = new ArrayList<>();
+        pickedBytes = 0;
+    }
+
+    private void runFragment(Input rows) {
+        fragments++;
+        exchange.addAll(tools.engine().run(Objects.requireNonNull(job.sql()).over(rows), exchange.deadline()));
+    }
+
+    private static long microsSince(long startNanos) {
+        return (System.nanoTime() - startNanos) / 1_000;
+    }
+}

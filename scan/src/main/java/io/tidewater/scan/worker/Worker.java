@@ -1,0 +1,171 @@
+package io.tidewater.scan.worker;
+
+import io.tidewater.columns.parquet.TableFiles;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.task.ScanProtocol.Page;
+import io.tidewater.scan.task.ScanProtocol.RunId;
+import io.tidewater.scan.task.ScanProtocol.Started;
+import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.FileCache;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+
+/** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
+public final class Worker implements AutoCloseable {
+    /** A rollup on one thread keeps up with DuckDB on about this many. */
+    private static final int ROLLUP_WORTH_CORES = 4;
+
+    private static final long MAX_ROLLUP_ROWS = 50_000_000;
+    private static final int MAX_TASKS = 256;
+
+    final BacklogCopies copies;
+    private final TaskRun.Tools tools;
+
+    /** Two threads, since copying a backlog takes long. */
+    private final ScheduledThreadPoolExecutor sweeper = new ScheduledThreadPoolExecutor(
+            2, Thread.ofPlatform().name("scan-sweeper-", 0).daemon().factory());
+
+    private final Map<RunId, Exchange> running = new ConcurrentHashMap<>();
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            0,
+            MAX_TASKS,
+            30,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("scan-", 0).daemon().factory());
+    private final LongAdder tasks;
+
+    public Worker(NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
+        long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.memoryBytes() / 64);
+        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memoryBytes());
+        copies = new BacklogCopies(
+                new BacklogCopies.Parts(cluster, hotTier, catalog, parquet, node.directory(), stretchBytes));
+        node.metrics()
+                .gauge(
+                        "scan_backlog_copy_bytes",
+                        "Local files that keep a long backlog cheap to query",
+                        copies::sizeBytes);
+        sweeper.scheduleWithFixedDelay(
+                copies::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        HotKeys hotKeys = new HotKeys(hotTier, copies, node.memoryBytes() / 32);
+        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
+        long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
+        KeptRollups rollups = new KeptRollups(node.memoryBytes() / 256);
+        this.tools = new TaskRun.Tools(
+                engine,
+                hotTier,
+                hotKeys,
+                copies,
+                files,
+                rollups,
+                maxRollupRows,
+                new Semaphore(Math.max(2, node.cores())));
+        sweeper.scheduleWithFixedDelay(
+                hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
+        node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
+        Fanout fanout = node.peers().fanout();
+        fanout.serve(ScanProtocol.START, (order, share, coordinator) -> start(order.with(share), coordinator));
+        node.peers().serve(ScanProtocol.NEXT, (id, _) -> next(id));
+        fanout.serve(ScanProtocol.CANCEL, (_, taskId, _) -> {
+            cancel(run -> run.task().value() == taskId);
+            return CompletableFuture.completedFuture(Empty.VALUE);
+        });
+        node.peers().onDisconnect(this::abandon);
+    }
+
+    /** Stops the tasks of a coordinator that has gone. */
+    public void abandon(String coordinator) {
+        running.values().stream()
+                .filter(exchange -> exchange.coordinator().equals(coordinator))
+                .forEach(Worker::stop);
+    }
+
+    @Override
+    public void close() {
+        sweeper.shutdownNow();
+        threads.shutdown();
+        running.values().forEach(Worker::stop);
+        try {
+            // Tasks read the log's memory, which goes when the node stops.
+            threads.awaitTermination(5, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private CompletableFuture<Started> start(Task task, String coordinator) {
+        tasks.increment();
+        Exchange exchange = new Exchange(coordinator, Deadline.afterMillis(task.timeoutMillis()));
+        CompletableFuture<Page> first = exchange.ask();
+        RunId id = new RunId(task.id(), ThreadLocalRandom.current().nextLong());
+        running.put(id, exchange);
+        try {
+            threads.execute(() -> run(id, task, exchange));
+        } catch (RejectedExecutionException e) {
+            running.remove(id);
+            exchange.fail(
+                    threads.isShutdown()
+                            ? QueryErrors.of(ErrorCode.UNAVAILABLE, "A node is stopping")
+                            : QueryErrors.of(ErrorCode.OVERLOADED, "A node is running too many scans"));
+        }
+        return first.thenApply(page -> new Started(id.number(), page));
+    }
+
+    private void run(RunId id, Task task, Exchange exchange) {
+        try {
+            new TaskRun(tools, task, exchange).run();
+        } catch (RuntimeException | Error e) {
+            exchange.sendFailure(TidewaterException.from(e));
+        } finally {
+            running.remove(id);
+        }
+    }
+
+    private CompletableFuture<Page> next(RunId id) {
+        cancel(twin -> twin.task().equals(id.task()) && !twin.equals(id));
+        Exchange exchange = running.get(id);
+        return exchange != null
+                ? exchange.ask()
+                : CompletableFuture.failedFuture(QueryErrors.of(
+                        ErrorCode.UNAVAILABLE, "A node gave up its part of the query before the result was read"));
+    }
+
+    private void cancel(Predicate<RunId> unwanted) {
+        running.forEach((id, exchange) -> {
+            if (unwanted.test(id)) {
+                stop(exchange);
+            }
+        });
+    }
+
+    private static void stop(Exchange exchange) {
+        BatchStream statement = exchange.fail(QueryErrors.cancelled());
+        if (statement != null) {
+            Thread.startVirtualThread(statement::close);
+        }
+    }
+}

@@ -1,0 +1,289 @@
+package io.tidewater.columns.parquet;
+
+import static io.tidewater.core.schema.ColumnType.BIGINT;
+import static io.tidewater.core.schema.ColumnType.BLOB;
+import static io.tidewater.core.schema.ColumnType.BOOLEAN;
+import static io.tidewater.core.schema.ColumnType.DATE;
+import static io.tidewater.core.schema.ColumnType.DOUBLE;
+import static io.tidewater.core.schema.ColumnType.INTEGER;
+import static io.tidewater.core.schema.ColumnType.REAL;
+import static io.tidewater.core.schema.ColumnType.TEXT;
+import static io.tidewater.core.schema.ColumnType.TIMESTAMP;
+import static io.tidewater.core.schema.ColumnType.TIMESTAMPTZ;
+import static io.tidewater.core.schema.ColumnType.UUID;
+import static io.tidewater.core.schema.ColumnType.decimal;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.scan.engine.DuckEngine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.lake.ParquetFiles.Merge;
+import io.tidewater.spi.lake.ParquetFiles.Written;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** DuckDB's reader, which shares no code with the writer, is the judge. */
+class TableFilesTest {
+    private static final Schema OLD = SampleRows.schema(
+            1, BIGINT, TIMESTAMP, TEXT, UUID, DATE, INTEGER, REAL, decimal(4, 1), decimal(9, 0), decimal(18, 3));
+    private static final Schema NEW = SampleRows.schema(
+            2,
+            BIGINT,
+            TIMESTAMP,
+            TEXT,
+            UUID,
+            DATE,
+            BIGINT,
+            DOUBLE,
+            decimal(12, 1),
+            decimal(9, 0),
+            decimal(25, 3),
+            BOOLEAN,
+            BLOB,
+            TIMESTAMPTZ,
+            decimal(38, 10),
+            REAL,
+            INTEGER);
+    private static final List<Column> ALL = Stream.concat(
+                    Stream.of(Column.PARTITION, Column.POSITION), NEW.columns().stream())
+            .toList();
+    private static final AtomicInteger FILES = new AtomicInteger();
+
+    @TempDir
+    static Path directory;
+
+    private static LoopbackNode node;
+    private static DuckEngine engine;
+    private static TableFiles files;
+
+    @BeforeAll
+    static void start() {
+        node = new LoopbackNode("n1", directory, Map.of());
+        engine = new DuckEngine(node.context());
+        // Slices of 20,000 rows, and a name that is not to be read as a pattern.
+        files = new TableFiles(() -> directory.resolve("it's [" + FILES.incrementAndGet() + "]"), 20_000 * 2048);
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.close();
+        node.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 1, 9, 4, 3",
+        "2, 130, 3, 4, 5",
+        "3, 30000, 20, 4, 3",
+        "4, 30000, 999999, 7, 5",
+        "5, 9000, 500, 4, 6",
+        "6, 9000, 999999, 4, 0",
+        "7, 4097, 40, 0, 0",
+        "8, 12000, 2000, 7, 9",
+        "9, 12000, 1, 4, 12"
+    })
+    void sealingAndMergingKeepEveryRow(int seed, int rows, int distinct, int timeFieldId, int keyFieldId) {
+        Random random = SampleRows.random(seed);
+        TableDefinition table = SampleRows.table(4, timeFieldId, keyFieldId, OLD, NEW);
+        List<HotBatch> old = SampleRows.batches(random, OLD, 0, rows, distinct);
+        List<HotBatch> mixed = new ArrayList<>(SampleRows.batches(random, OLD, 1, rows / 2, distinct));
+        mixed.addAll(SampleRows.batches(random, NEW, 3, rows, distinct));
+        List<Written> sealed =
+                List.of(seal(SampleRows.table(4, timeFieldId, keyFieldId, OLD), old), seal(table, mixed));
+        List<HotBatch> all = Stream.concat(old.stream(), mixed.stream()).toList();
+        assertSameRows(sealed, all, null);
+
+        List<Written> merged = files.merge(table, pathsOf(sealed), new Merge(false, 1 << 20, Cut.NO_FLOOR));
+        assertSameRows(merged, all, null);
+
+        long floorMicros = -100_000_000_000L;
+        List<Written> daily = files.merge(table, pathsOf(merged), new Merge(true, 1 << 30, floorMicros));
+        assertSameRows(daily, all, Input.Floor.of(table.timeColumn().orElse(null), floorMicros));
+        for (Written file : timeFieldId == 0 ? List.<Written>of() : daily) {
+            assertThat(query(
+                            "SELECT DISTINCT (c%d::DATE - DATE '1970-01-01')::INTEGER FROM f".formatted(timeFieldId),
+                            List.of(file)))
+                    .singleElement()
+                    .satisfies(row -> assertThat(row.getFirst()).isEqualTo(file.day()));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, c3", "5, c5", "6, c6"})
+    void rowsAreInOrderOfKey(int keyFieldId, String key) {
+        List<HotBatch> rows = new ArrayList<>();
+        for (int partition = 0; partition < 6; partition++) {
+            rows.addAll(SampleRows.batches(SampleRows.random(partition), OLD, partition, 3_000, 5_000));
+        }
+        TableFiles oneSlice = new TableFiles(() -> directory.resolve(key), 1 << 30);
+        List<Written> file = List.of(
+                oneSlice.seal(SampleRows.table(6, 4, keyFieldId, OLD), SampleRows.pinned(rows, PositionRanges.EMPTY)));
+        String keys = "SELECT %s FROM f WHERE %s IS NOT NULL".formatted(key, key);
+        assertThat(query(keys, file)).hasSizeGreaterThan(1_000).isEqualTo(query(keys + " ORDER BY 1", file));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 70", "3, 900", "4, 999999", "5, 20", "6, 5000"})
+    void rollupsOfHotRowsAndFilesMatchDuckDb(int seed, int distinct) throws IOException {
+        List<HotBatch> hot = new ArrayList<>();
+        for (int partition = 0; partition < 8; partition++) {
+            Random random = SampleRows.random(10 * seed + partition);
+            hot.addAll(SampleRows.batches(random, partition < 3 ? OLD : NEW, partition, 2_000, distinct));
+        }
+        Rollup rollup = new Rollup(
+                List.of(
+                                new Rollup.Key(column(4), 3_600_000_000L),
+                                new Rollup.Key(column(7), 1),
+                                new Rollup.Key(column(10), 1))
+                        .subList(0, seed % 4),
+                List.of(
+                        new Rollup.Measure(Rollup.Function.COUNT, Column.POSITION),
+                        new Rollup.Measure(Rollup.Function.COUNT, column(5)),
+                        new Rollup.Measure(Rollup.Function.SUM, column(3)),
+                        new Rollup.Measure(Rollup.Function.SUM, column(10)),
+                        new Rollup.Measure(Rollup.Function.MIN, column(18)),
+                        new Rollup.Measure(Rollup.Function.MAX, column(15))));
+        String keys = String.join(
+                "", List.of("date_trunc('hour', c4), ", "c7, ", "c10, ").subList(0, seed % 4));
+        List<List<Object>> expected =
+                query("""
+                SELECT %s count(*), count(c5), sum(c3)::DECIMAL(38,0), sum(c10), min(c18), max(c15)
+                FROM h WHERE c8 >= -5 GROUP BY ALL""".formatted(keys), Map.of("h", new Input.TableRows(ALL, hot, List.of(), null)));
+
+        List<ColumnBatch> partials = new ArrayList<>();
+        RowFilter filter = new RowFilter(ALL, List.of(new ColumnFilter(8, -5L, null, List.of())), ALL, partials::add);
+        assertThat(filter.rollUp(rollup)).isTrue();
+        int half = hot.size() / 2;
+        filter.addAll(hot.subList(0, half), () -> {});
+        try (FileSource file = new FileSource(seal(SampleRows.table(8, 4, 3, OLD, NEW), hot.subList(half, hot.size()))
+                .path())) {
+            new FileRead(file, Footer.read(file), filter, null).run(() -> {});
+        }
+        filter.flush();
+        assertThat(Results.rowsOf(partials)).isNotEmpty().hasSameSizeAs(expected);
+        assertThat(new HashSet<>(Results.rowsOf(partials))).isEqualTo(new HashSet<>(expected));
+    }
+
+    @Test
+    void aRollupThatFillsUpStillCountsEveryRow() {
+        List<Column> columns = SampleRows.schema(1, BIGINT, REAL).columns();
+        BatchBuilder builder = new BatchBuilder(columns);
+        List<HotBatch> hot = new ArrayList<>();
+        for (long row = 0; row < 600_000; row++) {
+            if (builder.addRow(row % 200_000, 0.5f).rowCount() == 1_000) {
+                hot.add(new HotBatch(0, row, builder.build(), 0, 1_000));
+            }
+        }
+        List<ColumnBatch> partials = new ArrayList<>();
+        RowFilter filter = new RowFilter(columns, List.of(), columns, partials::add);
+        filter.rollUp(new Rollup(
+                List.of(new Rollup.Key(columns.get(0), 1)),
+                List.of(new Rollup.Measure(Rollup.Function.SUM, columns.get(1)))));
+        filter.addAll(hot, () -> {});
+        filter.flush();
+        Map<Object, Double> sums = new HashMap<>();
+        Results.rowsOf(partials).forEach(row -> sums.merge(row.get(0), (Double) row.get(1), Double::sum));
+        assertThat(sums.values()).hasSize(200_000).containsOnly(1.5);
+    }
+
+    private static Column column(int fieldId) {
+        return NEW.find(fieldId).orElseThrow();
+    }
+
+    @Test
+    void boundsHoldEveryValue() {
+        List<HotBatch> rows = new ArrayList<>();
+        for (int partition = 0; partition < 6; partition++) {
+            rows.addAll(SampleRows.batches(SampleRows.random(partition), OLD, partition, 500, 5_000));
+        }
+        Written file = seal(SampleRows.table(6, 4, 3, OLD), rows);
+        ColumnBounds numbers = file.bounds().get(2);
+        ColumnBounds texts = file.bounds().get(4);
+        assertThat(query(
+                                "SELECT min(c3), max(c3), count(*) - count(c3), encode(min(c5)), encode(max(c5)) FROM f",
+                                List.of(file))
+                        .getFirst())
+                .containsExactly(
+                        (long) Bytes.LONG.get(numbers.lower(), 0),
+                        (long) Bytes.LONG.get(numbers.upper(), 0),
+                        numbers.nullCount(),
+                        texts.lower(),
+                        texts.upper());
+    }
+
+    @Test
+    void aDamagedPageFailsTheMergeAndLeavesNothingBehind() throws IOException {
+        TableDefinition table = SampleRows.table(1, 4, 3, OLD);
+        Written file = seal(table, SampleRows.batches(SampleRows.random(1), OLD, 0, 50_000, 5_000));
+        byte[] bytes = Files.readAllBytes(file.path());
+        bytes[bytes.length * 9 / 10] ^= 1;
+        Files.write(file.path(), bytes);
+        int before = directory.toFile().list().length;
+        assertThatThrownBy(() -> files.merge(table, List.of(file.path()), new Merge(false, 1, Cut.NO_FLOOR)))
+                .hasMessageContaining("checksum");
+        assertThat(directory.toFile().list()).hasSize(before);
+    }
+
+    private static void assertSameRows(List<Written> written, List<HotBatch> hot, Input.Floor floor) {
+        Map<String, Input> inputs = Map.of("f", inputOf(written), "h", new Input.TableRows(ALL, hot, List.of(), floor));
+        assertThat(query("(FROM f EXCEPT ALL FROM h) UNION ALL (FROM h EXCEPT ALL FROM f) LIMIT 4", inputs))
+                .isEmpty();
+        assertThat(query("SELECT count(*) FROM h", inputs))
+                .containsExactly(
+                        List.of(written.stream().mapToLong(Written::rowCount).sum()));
+        written.forEach(file -> assertThat(file.path()).hasSize(file.sizeBytes()));
+    }
+
+    private static Written seal(TableDefinition table, List<HotBatch> rows) {
+        return files.seal(table, SampleRows.pinned(rows, PositionRanges.EMPTY));
+    }
+
+    private static List<Path> pathsOf(List<Written> written) {
+        return written.stream().map(Written::path).toList();
+    }
+
+    private static Input inputOf(List<Written> written) {
+        return new Input.TableRows(ALL, List.of(), List.of(new Input.Files(pathsOf(written), null)), null);
+    }
+
+    private static List<List<Object>> query(String sql, List<Written> written) {
+        return query(sql, Map.of("f", inputOf(written)));
+    }
+
+    private static List<List<Object>> query(String sql, Map<String, Input> inputs) {
+        return Results.rowsOf(engine.run(new Statement(sql, List.of(), inputs), Deadline.afterMillis(60_000))
+                .drain());
+    }
+}

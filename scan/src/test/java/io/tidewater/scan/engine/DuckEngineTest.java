@@ -1,0 +1,254 @@
+package io.tidewater.scan.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.log.HotBatch;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DuckEngineTest {
+    private static final String ENDLESS = "SELECT sum(hash(range)) FROM range(1000000000000000)";
+    private static final String UNSTORED_TYPES = """
+            SELECT 1::TINYINT a, 4000000000::UINTEGER b, 18446744073709551615::UBIGINT c,
+              170141183460469231731687303715884105727::HUGEINT d, INTERVAL 90 MINUTE e, TIME '01:02:03' f,
+              [1, NULL] g, {'x': 'NaN', 'y': 'nan'::DOUBLE} h, MAP {1: 'one'} i, 'b'::ENUM('a', 'b') j,
+              '{"k":1}'::JSON k, NULL l, '2020-01-01'::TIMESTAMP_S m, '101'::BIT n""";
+
+    private static LoopbackNode node;
+    private static DuckEngine engine;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) {
+        node = new LoopbackNode("n1", directory, Map.of());
+        engine = new DuckEngine(node.context());
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.close();
+        node.close();
+    }
+
+    @Test
+    void parametersOfEveryTypeComeBackUnchanged() {
+        List<Object> values = Arrays.asList(
+                true,
+                -1,
+                1L << 40,
+                1.5f,
+                -2.25,
+                new BigDecimal("-1.25"),
+                new BigDecimal("1234567.5"),
+                new BigDecimal("-12345678901234567890.123"),
+                LocalDate.of(1960, 2, 29),
+                LocalDateTime.of(2024, 1, 2, 3, 4, 5, 6000),
+                Instant.ofEpochSecond(-5),
+                "short",
+                "a text that is too long to be inlined, ünïcode \0 too",
+                UUID.fromString("f0000000-0000-0001-8000-000000000002"),
+                null);
+        String sql = "SELECT $1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15";
+        try (Engine.Spool spool = engine.materialize(engine.run(new Statement(sql, values, Map.of()), soon()))) {
+            assertThat(rows("FROM t", Map.of("T", spool.input()))).containsExactly(values);
+        }
+    }
+
+    @Test
+    void unusedParametersAreIgnoredAndTextIsALiteral() {
+        Statement statement = new Statement(
+                "SELECT length('$1') = 2 AND DATE '2020-01-02' > $3", List.of(1, 2, "2020-01-01"), Map.of());
+        assertThat(Results.rowsOf(engine.run(statement, soon()).drain())).containsExactly(List.of(true));
+    }
+
+    @Test
+    void typesThatAreNotStoredRideInCarriersAndComeBack() {
+        assertThat(rows(UNSTORED_TYPES + ";", Map.of()).getFirst())
+                .map(String::valueOf)
+                .containsExactly(
+                        "1",
+                        "4000000000",
+                        "18446744073709551615",
+                        "170141183460469231731687303715884105727",
+                        "01:30:00",
+                        "01:02:03",
+                        "[1,null]",
+                        "{\"x\":\"NaN\",\"y\":\"NaN\"}",
+                        "{\"1\":\"one\"}",
+                        "b",
+                        "{\"k\":1}",
+                        "null",
+                        "2020-01-01T00:00",
+                        "101");
+        try (Engine.Spool spool = engine.materialize(engine.run(Statement.of(UNSTORED_TYPES), soon()))) {
+            assertThat(rows("FROM t EXCEPT " + UNSTORED_TYPES, Map.of("t", spool.input())))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void castsKeepOrderAndRepeatedNames() {
+        BatchStream result =
+                engine.run(Statement.of("SELECT range a, [range] a FROM range(300000) ORDER BY 1 DESC"), soon());
+        assertThat(result.columns()).map(ResultColumn::name).containsExactly("a", "a");
+        assertThat(Results.rowsOf(result.drain()).stream()
+                        .map(row -> -(Long) row.getFirst())
+                        .toList())
+                .hasSize(300_000)
+                .isSorted();
+    }
+
+    @Test
+    void describesParametersAndColumns() {
+        Input stub = new Input.Batches(List.of(ResultColumn.of("id", ColumnType.BIGINT)), List.of());
+        Engine.Description description = engine.describe(
+                new Statement("SELECT id, list(id) FROM t WHERE id = $2 GROUP BY 1", List.of(), Map.of("t", stub)),
+                soon());
+        assertThat(description.parameters()).map(ResultColumn::sqlType).containsExactly("TEXT", "BIGINT");
+        assertThat(description.columns()).map(ResultColumn::sqlType).containsExactly("BIGINT", "BIGINT[]");
+    }
+
+    @Test
+    void hotRowsAreMatchedByFieldAndWidened() {
+        ColumnBatch old = new BatchBuilder(List.of(new Column(3, "was", ColumnType.INTEGER, true)))
+                .addRow(1)
+                .addRow((Object) null)
+                .addRow(3)
+                .build();
+        List<Column> columns = List.of(
+                Column.PARTITION,
+                Column.POSITION,
+                new Column(3, "it's \"now\"", ColumnType.BIGINT, true),
+                new Column(4, "added", ColumnType.TEXT, true));
+        Input input = new Input.TableRows(columns, List.of(new HotBatch(7, 100, old, 1, 3)), List.of(), null);
+        assertThat(rows("SELECT t.* FROM t", Map.of("t", input)))
+                .containsExactly(Arrays.asList(7, 101L, null, null), Arrays.asList(7, 102L, 3L, null));
+        assertThat(rows("SELECT count(*) FROM t a, t b", Map.of("t", input))).containsExactly(List.of(4L));
+    }
+
+    @Test
+    void aReusedPlanReadsTheNewRows() {
+        for (int rows = 0; rows < 5; rows++) {
+            try (Engine.Spool spool =
+                    engine.materialize(engine.run(Statement.of("FROM range(" + rows + ")"), soon()))) {
+                assertThat(rows("SELECT count(*) FROM t a JOIN t b USING (range)", Map.of("t", spool.input())))
+                        .containsExactly(List.of((long) rows));
+            }
+        }
+    }
+
+    @Test
+    void aSpilledStreamCanBeReadTwice() {
+        try (Engine.Spool spool = engine.materialize(engine.run(Statement.of("FROM range(4000000)"), soon()))) {
+            assertThat(spool.input()).isInstanceOf(Input.Reopened.class);
+            assertThat(rows(
+                            "SELECT count(*) FROM t WHERE range < (SELECT avg(range) FROM t)",
+                            Map.of("t", spool.input())))
+                    .containsExactly(List.of(2_000_000L));
+        }
+    }
+
+    @Test
+    void aFailureInMidStreamIsNeverTakenForTheEnd() {
+        Statement failing = Statement.of("SELECT if(range < 5000000, range, error('late')) FROM range(6000000)");
+        Input input = new Input.Stream(engine.run(failing, soon()));
+        TidewaterException failure = failureOf(() -> rows("SELECT count(#1) FROM t", Map.of("t", input)));
+        assertThat(failure.code()).isEqualTo(ErrorCode.INVALID_SQL);
+        assertThat(failure).hasMessageContaining("late");
+    }
+
+    @Test
+    void javaFunctionsSeeNullsAndKeepTheirErrorCodes() {
+        engine.register(new ScalarFunction("shout", List.of(ColumnType.TEXT), ColumnType.TEXT, (arguments, results) -> {
+            for (int row = 0; row < arguments.rowCount(); row++) {
+                Object text = arguments.column(0).valueAt(row);
+                if ("no".equals(text)) {
+                    throw new TidewaterException(ErrorCode.FORBIDDEN, "Not that");
+                }
+                results.add(text == null ? null : text + "!");
+            }
+        }));
+        assertThat(rows("SELECT shout(x) FROM (VALUES ('hey'), (NULL)) v(x)", Map.of()))
+                .containsExactly(List.of("hey!"), Arrays.asList((Object) null));
+        assertThat(failureOf(() -> rows("SELECT shout('no')", Map.of())).code()).isEqualTo(ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void deadlinesAndClosingStopTheWork() {
+        assertThat(failureOf(() -> engine.run(Statement.of(ENDLESS), Deadline.afterMillis(100))
+                                .drain())
+                        .code())
+                .isEqualTo(ErrorCode.TIMEOUT);
+        BatchStream endless = engine.run(Statement.of(ENDLESS), soon());
+        CompletableFuture.runAsync(endless::close);
+        assertThat(failureOf(endless::next)).hasMessageContaining("cancelled");
+        Deadline deadline = soon();
+        while (node.context()
+                        .metrics()
+                        .all()
+                        .get("engine_statements_running")
+                        .value()
+                        .getAsDouble()
+                > 0) {
+            assertThat(deadline.hasPassed()).isFalse();
+            Thread.onSpinWait();
+        }
+    }
+
+    @Test
+    void badStatementsHarmNothing() {
+        for (String sql : List.of(
+                "SELEC 1",
+                "",
+                "FROM missing",
+                "SELECT $1",
+                "SELECT $name",
+                "SELECT 1; SELECT 2",
+                "SELECT 1\0",
+                "SELECT 1" + "+1".repeat(5_000),
+                "SELECT " + "(SELECT ".repeat(2_000) + "1" + ")".repeat(2_000))) {
+            assertThat(failureOf(() -> rows(sql, Map.of())).code()).isEqualTo(ErrorCode.INVALID_SQL);
+        }
+        assertThat(failureOf(() -> rows("SELECT repeat('x', 40000000)", Map.of()))
+                        .code())
+                .isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(failureOf(() -> rows("SELECT len(list(range)) FROM range(200000000)", Map.of()))
+                        .code())
+                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(rows("SELECT 1" + "+1".repeat(300), Map.of())).containsExactly(List.of(301));
+    }
+
+    private static TidewaterException failureOf(Runnable work) {
+        return catchThrowableOfType(TidewaterException.class, work::run);
+    }
+
+    private static List<List<Object>> rows(String sql, Map<String, Input> inputs) {
+        return Results.rowsOf(
+                engine.run(new Statement(sql, List.of(), inputs), soon()).drain());
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+}

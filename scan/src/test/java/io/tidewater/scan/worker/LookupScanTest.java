@@ -1,0 +1,110 @@
+package io.tidewater.scan.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.log.HotBatch;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scans for given values, and the index and the copies that serve them. */
+class LookupScanTest extends ScanFixture {
+    @Test
+    void aLookupReadsFewRowsAndStartsNoFragmentWhereTheKeyIsAbsent() {
+        write(40, 3_000);
+        table.seal("n1");
+        write(2_000, 3);
+        ColumnFilter absent = new ColumnFilter(KEY.fieldId(), null, null, List.of(-1L));
+        Scans.Result none = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(absent), fragment("FROM r")));
+        assertThat(none.drain()).isEmpty();
+        assertThat(nodes).allMatch(node -> node.metric("engine_statements_total") == 0);
+
+        ColumnFilter present = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        Scans.Result some = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(present), null));
+        assertThat(sorted(some)).hasSizeGreaterThan(50);
+        assertThat(some.statistics().hot().rows()).isBetween(1L, 100L);
+        assertThat(some.statistics().cold().rows()).isBetween(1L, 3 * 4_096L);
+    }
+
+    @Test
+    void aLateBacklogIsLookedUpInCopiesWhichGoOnceItIsDurable() {
+        write(150, 3_000);
+        assertExact(table.cut());
+        copyBacklog();
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        Scans.Result result = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
+
+        assertThat(sorted(result))
+                .isEqualTo(expected(table.cut(), null).stream()
+                        .filter(row -> row.get(2).equals(7L))
+                        .toList());
+        assertThat(result.statistics().hot().files()).isPositive();
+        assertThat(result.statistics().hot().rows())
+                .isLessThan(expected(table.cut(), null).size() / 2);
+
+        table.seal("n0");
+        copyBacklog();
+        assertThat(nodes).allMatch(node -> node.metric("scan_backlog_copy_bytes") == 0);
+    }
+
+    @Test
+    void copiesOfRowsThatARecoveryLostAreNotRead() {
+        write(50, 30);
+        assertExact(table.cut());
+        copyBacklog();
+
+        table.loseBacklog(1);
+        write(50, 30);
+
+        assertExact(table.cut());
+    }
+
+    @Test
+    void aFragmentOverSomeRangesSeesOnlyRowsWithTheValuesAskedFor() {
+        write(60, 300);
+        table.seal("n1");
+        write(60, 300);
+        Cut cut = table.cut();
+        List<ColumnFilter> filters = List.of(new ColumnFilter(NAME.fieldId(), null, null, List.of(nameOf(7))));
+        ScanRequest.Fragment keys = new ScanRequest.Fragment("r", Statement.of("SELECT c3 FROM r"));
+        ScanRequest request =
+                new ScanRequest(cut, PositionRanges.upTo(cut.positions()), SCHEMA.columns(), filters, keys);
+        long named = expected(cut, null).stream()
+                .filter(row -> nameOf(7).equals(row.getLast()))
+                .count();
+        assertThat(Results.rowsOf(scan(request).drain())).hasSize((int) named).containsOnly(List.of(7L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 500_000, 1 << 30})
+    void theKeyIndexMissesNoRowWhateverItsBudgetAndSweeps(long budgetBytes) {
+        HotKeys keys = new HotKeys(nodes.getFirst(), nodes.getFirst().worker.copies, budgetBytes);
+        for (int round = 0; round < 12; round++) {
+            write(700, round % 4 == 0 ? 400 : 8);
+            long key = random.nextInt(KEYS);
+            RowFilter filter = new RowFilter(
+                    COLUMNS, List.of(new ColumnFilter(KEY.fieldId(), key, key, List.of())), COLUMNS, _ -> {});
+            PositionRanges wanted = PositionRanges.upTo(table.cut().positions());
+            for (HotBatch rows : table.rowsIn(wanted.minus(keys.candidates(1, KEY, filter, wanted)))) {
+                ColumnVector skipped = rows.batch().column(0);
+                assertThat(IntStream.range(rows.fromRow(), rows.toRow()).anyMatch(row -> skipped.longAt(row) == key))
+                        .isFalse();
+            }
+            if (round % 3 == 2) {
+                table.seal("n0");
+            }
+            keys.sweep();
+        }
+    }
+}

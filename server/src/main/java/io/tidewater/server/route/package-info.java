@@ -1,2 +1,0 @@
-/** Finding tables and reaching their partitions' leaders, wherever they move. */
-package io.tidewater.server.route;

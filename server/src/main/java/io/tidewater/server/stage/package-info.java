@@ -1,2 +1,0 @@
-/** Watermarks, waits and cuts: what each leader proves, and how any node collects it. */
-package io.tidewater.server.stage;

@@ -1,0 +1,83 @@
+package io.tidewater.sql.direct;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.ResumedStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of some steps over one read. Steps that need all rows run here only if those turn out to be few. Otherwise the
+ * rows go to DuckDB, which has more threads and can spill.
+ */
+public final class DirectStream implements BatchStream {
+    private static final int MAX_ROWS = 1 << 15;
+    private static final long MAX_BYTES = 2 << 20;
+
+    private final List<ResultColumn> columns;
+    private final Steps steps;
+    private final BatchStream input;
+    private final List<ColumnType> inputTypes;
+    private final UnaryOperator<BatchStream> inEngine;
+    private @Nullable BatchStream handedOver;
+    private boolean ended;
+
+    /** @param inEngine runs the statement over a stream of the same rows */
+    public DirectStream(
+            List<ResultColumn> columns, Steps steps, BatchStream input, UnaryOperator<BatchStream> inEngine) {
+        this.columns = columns;
+        this.steps = steps;
+        this.input = input;
+        this.inputTypes = input.columns().stream().map(ResultColumn::carrier).toList();
+        this.inEngine = inEngine;
+    }
+
+    @Override
+    public List<ResultColumn> columns() {
+        return columns;
+    }
+
+    @Override
+    public @Nullable ColumnBatch next() {
+        while (!ended && steps.wantMore()) {
+            List<ColumnBatch> batches = read();
+            Frame result = ended || !steps.needAllRows() ? steps.apply(Frame.of(inputTypes, batches)) : null;
+            if (result == null) {
+                boolean inputEnded = ended;
+                ended = true;
+                handedOver = inEngine.apply(new ResumedStream(batches, input, inputEnded));
+            } else if (result.count() > 0) {
+                return result.toBatch();
+            }
+        }
+        return handedOver == null ? null : handedOver.next();
+    }
+
+    /** Whoever starts the engine's statement also ends it. */
+    @Override
+    public void close() {
+        input.close();
+    }
+
+    /** One batch, or as many as may be held if the steps need them all. */
+    private List<ColumnBatch> read() {
+        List<ColumnBatch> batches = new ArrayList<>();
+        long rows = 0;
+        long bytes = 0;
+        while (batches.isEmpty() || (steps.needAllRows() && rows <= MAX_ROWS && bytes <= MAX_BYTES)) {
+            ColumnBatch batch = input.next();
+            if (batch == null) {
+                ended = true;
+                break;
+            }
+            batches.add(batch);
+            rows += batch.rowCount();
+            bytes += batch.sizeBytes();
+        }
+        return batches;
+    }
+}

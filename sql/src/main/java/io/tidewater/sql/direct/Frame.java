@@ -1,0 +1,104 @@
+package io.tidewater.sql.direct;
+
+import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.Columns;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.plan.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The rows {@code rows[0..count)} of some columns, in that order. A step may reorder or overwrite {@code rows}. */
+record Frame(List<Values> columns, int[] rows, int count) implements Columns<RuntimeException> {
+    /** Batches match the types by order. */
+    static Frame of(List<ColumnType> types, List<ColumnBatch> batches) {
+        int count = batches.stream().mapToInt(ColumnBatch::rowCount).sum();
+        List<Values> columns = new ArrayList<>();
+        for (ColumnType type : types) {
+            Values values = new Values(true).reset(type);
+            values.reserve(count);
+            for (ColumnBatch batch : batches) {
+                values.add(batch.column(columns.size()), 0, batch.rowCount());
+            }
+            columns.add(values);
+        }
+        int[] rows = new int[count];
+        Arrays.setAll(rows, row -> row);
+        return new Frame(columns, rows, count);
+    }
+
+    @Override
+    public Values load(Column column) {
+        return columns.get(Step.indexOf(column));
+    }
+
+    Frame filter(RowFilter filter) {
+        return new Frame(columns, rows, filter.narrow(this, rows, count));
+    }
+
+    Frame project(List<Column> wanted) {
+        return new Frame(wanted.stream().map(this::load).toList(), rows, count);
+    }
+
+    Frame slice(int from, int to) {
+        return new Frame(columns, Arrays.copyOfRange(rows, from, to), to - from);
+    }
+
+    Frame sort(List<Step.SortKey> keys) {
+        Comparator<Integer> order = keys.stream()
+                .map(this::orderOf)
+                .reduce(Comparator::thenComparing)
+                .orElseThrow();
+        int[] sorted = Arrays.stream(rows, 0, count)
+                .boxed()
+                .sorted(order)
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return new Frame(columns, sorted, count);
+    }
+
+    /** Field IDs count from 0, as in the engine's results. */
+    ColumnBatch toBatch() {
+        BatchBuilder batch = new BatchBuilder(IntStream.range(0, columns.size())
+                .mapToObj(index -> new Column(index, "", columns.get(index).type, true))
+                .toList());
+        for (int index = 0; index < columns.size(); index++) {
+            columns.get(index).copyTo(batch.column(index), rows, count);
+        }
+        return batch.build();
+    }
+
+    private Comparator<Integer> orderOf(Step.SortKey key) {
+        Values values = load(key.column());
+        return (left, right) -> {
+            if (values.nulls[left] || values.nulls[right]) {
+                return Boolean.compare(values.nulls[left] != key.nullsFirst(), values.nulls[right] != key.nullsFirst());
+            }
+            return key.descending()
+                    ? compare(values, values.words[right], values.words[left])
+                    : compare(values, values.words[left], values.words[right]);
+        };
+    }
+
+    /** As in DuckDB, NaN is the greatest number. Adding zero makes both zeros equal. */
+    private static int compare(Values values, long left, long right) {
+        if (!Values.isBinary(values.type)) {
+            return switch (values.type.kind()) {
+                case REAL ->
+                    Float.compare(Float.intBitsToFloat((int) left) + 0f, Float.intBitsToFloat((int) right) + 0f);
+                case DOUBLE -> Double.compare(Double.longBitsToDouble(left) + 0d, Double.longBitsToDouble(right) + 0d);
+                default -> Long.compare(left, right);
+            };
+        }
+        int bySign = values.type.kind() == ColumnType.Kind.DECIMAL
+                ? Byte.compare(values.heap.array[Values.offsetOf(left)], values.heap.array[Values.offsetOf(right)])
+                : 0;
+        return bySign != 0 ? bySign : values.compareSpans(left, right);
+    }
+}

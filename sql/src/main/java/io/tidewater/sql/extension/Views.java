@@ -1,0 +1,30 @@
+package io.tidewater.sql.extension;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.ViewPlan;
+import java.util.List;
+
+/** Supplies the partial rows of materialized views. SQL finishes them, and applies the query's own filter. */
+public interface Views {
+    /**
+     * One reading of a view. Whatever fails a filter may be left out, or may not.
+     *
+     * @param keyFilters on keys, by the field IDs of {@link ViewPlan#partialColumns}
+     * @param rowFilters what those imply for the table's own rows, by the table's field IDs
+     */
+    record Read(
+            TableDefinition table,
+            ViewDefinition view,
+            ViewPlan plan,
+            Cut cut,
+            List<ColumnFilter> keyFilters,
+            List<ColumnFilter> rowFilters) {}
+
+    /** Partial rows, as {@link ViewPlan#partialColumns} in order, that count each row within the cut exactly once. */
+    BatchStream partials(Read read, Deadline deadline);
+}

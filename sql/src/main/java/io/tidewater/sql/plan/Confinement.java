@@ -1,0 +1,138 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Expr.Call;
+import io.tidewater.sql.tree.Expr.Cast;
+import io.tidewater.sql.tree.Expr.Parameter;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.SqlPrinter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Lets a query call listed functions alone, bounds those that can blow up, and gives it one reading of the clock. */
+public final class Confinement {
+    private static final Expr TODAY = Cast.of(Parameter.NOW, "DATE");
+    private static final Expr LOCAL_TIMESTAMP = Cast.of(Parameter.NOW, "TIMESTAMP");
+    private static final Expr LOCAL_TIME = Cast.of(LOCAL_TIMESTAMP, "TIME");
+
+    /** What SQL writes without parentheses, and so parses as a column. */
+    private static final Map<String, Expr> CLOCK_WORDS = Map.of(
+            "current_timestamp", Parameter.NOW,
+            "current_date", TODAY,
+            "current_time", Cast.of(Parameter.NOW, "TIMETZ"),
+            "localtimestamp", LOCAL_TIMESTAMP,
+            "localtime", LOCAL_TIME);
+
+    private static final Map<String, Expr> CLOCK_FUNCTIONS = Map.of(
+            "now", Parameter.NOW,
+            "get_current_timestamp", Parameter.NOW,
+            "transaction_timestamp", Parameter.NOW,
+            "today", TODAY,
+            "current_date", TODAY,
+            "current_localtimestamp", LOCAL_TIMESTAMP,
+            "current_localtime", LOCAL_TIME);
+
+    /** These run the aggregate that their second argument names, so that must be a listed one, spelled out. */
+    private static final Set<String> AGGREGATING_BY_NAME =
+            Set.of("list_aggregate", "list_aggr", "array_aggregate", "array_aggr");
+
+    private Confinement() {}
+
+    /** Gives an engine what confined SQL needs. Call it once, before any statement or view runs there. */
+    public static void prepare(Engine engine) {
+        engine.register(SizeGuards.CHECK);
+    }
+
+    /** Whether a bare word of this name reads the clock, so that no column may have it. */
+    public static boolean isClockWord(String name) {
+        return CLOCK_WORDS.containsKey(name.toLowerCase(Locale.ROOT));
+    }
+
+    static Query apply(Query query) {
+        query.blocks().forEach(Expansion::check);
+        return keepNames(query).rewrite(block -> {
+            if (block.body() instanceof Select select) {
+                select.from().nodes(Relation.TableFunction.class).forEach(Confinement::checkTableFunction);
+            }
+            return block.mapExpressions(expr -> expr.rewrite(Confinement::confine));
+        });
+    }
+
+    /** DuckDB names a column after its expression, so one that planning will change is named now. */
+    private static Query keepNames(Query query) {
+        Query named = query.body() instanceof Select select
+                ? query.withBody(select.withItems(
+                        select.items().stream().map(Confinement::keepName).toList()))
+                : query;
+        return named.mapQueries(Confinement::keepNames);
+    }
+
+    private static Item keepName(Item item) {
+        Expr value = item.value();
+        boolean changes = value.contains(node -> node instanceof Parameter
+                || node instanceof Expr.Subquery
+                || !confine(node).equals(node));
+        return item.name().isEmpty() && changes && !value.contains(Expr.Star.class::isInstance)
+                ? new Item(value, SqlPrinter.display(value))
+                : item;
+    }
+
+    private static Expr confine(Expr expr) {
+        return switch (expr) {
+            case Expr.Name(List<String> path)
+            when path.size() == 1 -> CLOCK_WORDS.getOrDefault(path.getFirst().toLowerCase(Locale.ROOT), expr);
+            case Expr.Window window -> {
+                checkFunction(window.call());
+                yield window;
+            }
+            case Call call -> confineCall(call);
+            case Expr.Operation(Operator operator, List<Expr> operands)
+            when operator == Operator.LAMBDA -> SizeGuards.guardLambda(operands.getFirst(), operands.getLast());
+            default -> expr;
+        };
+    }
+
+    private static Expr confineCall(Call call) {
+        int arity = call.arguments().size();
+        Expr clock = CLOCK_FUNCTIONS.get(call.name());
+        if (clock != null && arity == 0) {
+            return clock;
+        }
+        if (call.name().equals("ago") && arity == 1) {
+            return Call.of("-", Parameter.NOW, Cast.of(call.argument(0), "INTERVAL"));
+        }
+        if (call.name().equals("age") && arity == 1) {
+            return Call.of("age", Cast.of(TODAY, "TIMESTAMP"), call.argument(0));
+        }
+        if (AGGREGATING_BY_NAME.contains(call.name()) && arity >= 2 && call.argument(1) instanceof Expr.Literal name) {
+            checkFunction(Call.of(name.text().toLowerCase(Locale.ROOT)));
+            return call;
+        }
+        checkFunction(call);
+        return SizeGuards.guard(call);
+    }
+
+    private static void checkFunction(Call call) {
+        if (!Functions.names().contains(call.name())) {
+            throw SqlErrors.invalid(
+                    "The function \"%s\" does not exist or is not allowed%s",
+                    call.name(), Spelling.suggestion(call.name(), Functions.names()));
+        }
+    }
+
+    private static void checkTableFunction(Relation.TableFunction function) {
+        if (!Functions.TABLE_FUNCTIONS.contains(function.call().name())) {
+            throw SqlErrors.invalid(
+                    "The table function \"%s\" is not allowed; SQL reads tables, and cannot reach files or settings",
+                    function.call().name());
+        }
+    }
+}

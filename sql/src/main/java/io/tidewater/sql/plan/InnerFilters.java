@@ -1,0 +1,112 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Copies simple conditions into a subquery or CTE that passes a table's columns through, so that
+ * {@code SELECT * FROM (SELECT * FROM t) WHERE key = 7} is a lookup too. Reporting tools wrap queries in this way.
+ */
+final class InnerFilters {
+    private InnerFilters() {}
+
+    static Query apply(Query written, Map<String, Source> sources) {
+        Query block = inlineCte(written);
+        if (block.body() instanceof Select outer
+                && outer.sample().isEmpty()
+                && outer.from() instanceof Relation.Derived(Query query, Relation.Alias alias)
+                && alias.columns().isEmpty()
+                && alias.sample().isEmpty()
+                && query.body() instanceof Select inner
+                && treatsRowsAlone(query, inner)) {
+            Scope scope = new Scope(List.of(inner.from()), sources);
+            List<Expr> conditions = new ArrayList<>(Exprs.conjuncts(inner.where()));
+            Exprs.conjuncts(outer.where()).stream()
+                    .filter(Filters::cannotFail)
+                    .flatMap(condition ->
+                            Scope.substitute(condition, name -> origin(name, alias, inner, scope)).stream())
+                    .filter(condition -> !Conditions.isConstant(condition))
+                    .forEach(conditions::add);
+            Query filtered = query.withBody(inner.withWhere(Exprs.allOf(conditions)));
+            block = block.withBody(outer.withFrom(new Relation.Derived(filtered, alias)));
+        }
+        return block.mapQueries(inner -> apply(inner, sources));
+    }
+
+    /** A block's CTE that is its whole FROM, and is used nowhere else, is just a subquery. */
+    private static Query inlineCte(Query block) {
+        if (!(block.body() instanceof Select select && select.from() instanceof Relation.Table table)) {
+            return block;
+        }
+        for (Query.Cte cte : block.ctes()) {
+            if (cte.name().equals(table.name())
+                    && cte.columns().isEmpty()
+                    && !cte.materialization().equals("MATERIALIZED")
+                    && references(block, cte.name()) == 1) {
+                return block.withCtes(block.ctes().stream()
+                                .filter(other -> !other.name().equals(cte.name()))
+                                .toList())
+                        .withBody(select.withFrom(new Relation.Derived(cte.query(), table.alias())));
+            }
+        }
+        return block;
+    }
+
+    private static long references(Query query, String name) {
+        return query.blocks()
+                .map(Query::body)
+                .filter(Select.class::isInstance)
+                .flatMap(body -> ((Select) body).from().nodes(Relation.Table.class))
+                .filter(table -> table.name().equals(name))
+                .count();
+    }
+
+    /** Whether leaving out some rows, or some whole groups, changes nothing about the others. */
+    private static boolean treatsRowsAlone(Query query, Select select) {
+        List<Expr> distinctOn = select.distinctOn();
+        return query.limit().equals(Query.Limit.NONE)
+                && select.groupBy().isPlain()
+                && (distinctOn == null || distinctOn.isEmpty())
+                && query.expressions().stream()
+                        .flatMap(Expr::nodes)
+                        .noneMatch(node -> node instanceof Expr.Window
+                                || node instanceof Expr.Collate
+                                || Functions.is(node, Functions.Kind.EXPANDING));
+    }
+
+    /** The table's column that a column of the subquery shows unchanged. */
+    private static Optional<Expr> origin(Expr.Name name, Relation.Alias alias, Select inner, Scope scope) {
+        List<String> path = name.path();
+        String wanted = path.getLast();
+        if (path.size() > 2 || (path.size() == 2 && !path.getFirst().equalsIgnoreCase(alias.name()))) {
+            return Optional.empty();
+        }
+        if (inner.items().equals(List.of(Item.of(Expr.Star.ALL))) && inner.from() instanceof Relation.Table) {
+            return scope.resolveAll(Expr.Name.of(wanted));
+        }
+        if (!Scope.keepTheirNames(inner.items().stream().map(Item::columnName).toList())
+                || inner.items().stream().anyMatch(item -> item.value().contains(Expr.Star.class::isInstance))) {
+            return Optional.empty();
+        }
+        return inner.items().stream()
+                .filter(item -> item.columnName().equalsIgnoreCase(wanted))
+                .findFirst()
+                .map(Item::value)
+                .filter(value -> value instanceof Expr.Name column && !isAlsoAlias(column, inner))
+                .flatMap(scope::resolveAll);
+    }
+
+    private static boolean isAlsoAlias(Expr.Name column, Select select) {
+        return select.items().stream()
+                .anyMatch(item -> item.name().equalsIgnoreCase(column.path().getLast())
+                        && !item.value().equals(column));
+    }
+}

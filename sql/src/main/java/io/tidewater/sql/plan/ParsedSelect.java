@@ -1,0 +1,155 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * A confined SELECT, before any catalog is asked. Every relation in it has a generated name, with the user's as its
+ * alias. DuckDB would take an unknown name for a file or one of its own views, so it never sees one that a user chose.
+ */
+public final class ParsedSelect {
+    /** Each is a scan of its own, across the cluster. */
+    private static final int MAX_TABLE_REFERENCES = 100;
+
+    private final Map<String, List<String>> references = new LinkedHashMap<>();
+    private final Set<Integer> shapingParameters = new TreeSet<>();
+    private final Query query;
+    private final int parameterCount;
+    private final boolean joins;
+    private final boolean remembered;
+    private int cteCount;
+
+    /** A statement that is run once. */
+    public ParsedSelect(Query written) {
+        this(written, false);
+    }
+
+    ParsedSelect(Query written, boolean remembered) {
+        this.remembered = remembered;
+        query = rename(Confinement.apply(written), Map.of());
+        if (references.size() > MAX_TABLE_REFERENCES) {
+            throw SqlErrors.invalid("A statement can name tables at most %d times", MAX_TABLE_REFERENCES);
+        }
+        parameterCount = parameters(query.allNodes()).max(Integer::compare).orElse(0);
+        joins = query.blocks()
+                .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
+        query.blocks().forEach(this::findShapingParameters);
+    }
+
+    /** By generated name, the names in FROM that are not CTEs. */
+    public Map<String, List<String>> references() {
+        return Collections.unmodifiableMap(references);
+    }
+
+    /** The highest parameter's number. */
+    public int parameterCount() {
+        return parameterCount;
+    }
+
+    public boolean hasJoins() {
+        return joins;
+    }
+
+    /** Whether the same text will give this same object again, so that its plans are worth keeping. */
+    boolean isRemembered() {
+        return remembered;
+    }
+
+    Query query() {
+        return query;
+    }
+
+    /**
+     * The parameters whose values can decide a type, as in {@code round(x, $1)}, and so are part of a plan. Those of
+     * WHERE, ON and LIMIT cannot, and stay open in it.
+     */
+    Set<Integer> shapingParameters() {
+        return shapingParameters;
+    }
+
+    private void findShapingParameters(Query block) {
+        Query.Body body = block.body();
+        List<Expr> keys = new ArrayList<>();
+        block.orderBy().forEach(key -> keys.add(key.value()));
+        if (body instanceof Select select) {
+            keys.addAll(select.groupBy().keys());
+            body = select.withWhere(null)
+                    .withFrom(select.from()
+                            .rewrite(from -> from instanceof Relation.Join join ? join.withOn(null) : from));
+        }
+        if (parameters(keys.stream()).findAny().isPresent()) {
+            throw SqlErrors.invalid("A parameter alone cannot be a key of GROUP BY or ORDER BY");
+        }
+        Query shaping = new Query(List.of(), body, block.orderBy(), Query.Limit.NONE);
+        parameters(shaping.expressions().stream().flatMap(Expr::nodes)).forEach(shapingParameters::add);
+    }
+
+    private static Stream<Integer> parameters(Stream<Expr> nodes) {
+        return nodes.filter(node -> node instanceof Expr.Parameter && !node.equals(Expr.Parameter.NOW))
+                .map(node -> ((Expr.Parameter) node).number());
+    }
+
+    private Query rename(Query block, Map<String, String> outerCtes) {
+        Map<String, String> visible = new HashMap<>(outerCtes);
+        List<Query.Cte> ctes = new ArrayList<>();
+        for (Query.Cte cte : block.ctes()) {
+            String name = cte.name().toLowerCase(Locale.ROOT);
+            String generated = "cte_" + ++cteCount;
+            Map<String, String> before = Map.copyOf(visible);
+            visible.put(name, generated);
+            ctes.add(cte.with(generated, renameCte(cte, before, visible)));
+        }
+        Query renamed = block.withCtes(List.of()).mapQueries(inner -> rename(inner, visible));
+        if (renamed.body() instanceof Select select) {
+            renamed = renamed.withBody(select.withFrom(select.from()
+                    .rewrite(from -> from instanceof Relation.Table table ? renameTable(table, visible) : from)));
+        }
+        return renamed.withCtes(ctes);
+    }
+
+    /** Only the second part of a recursive CTE sees the CTE itself. */
+    private Query renameCte(Query.Cte cte, Map<String, String> without, Map<String, String> with) {
+        if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
+            if (cte.query().ctes().isEmpty()) {
+                return cte.query()
+                        .withBody(new Query.SetOperation(
+                                union.operator(),
+                                List.of(
+                                        rename(union.parts().getFirst(), without),
+                                        rename(union.parts().getLast(), with))))
+                        .mapExpressions(ParsedSelect::refuseSubquery);
+            }
+            return rename(cte.query(), with);
+        }
+        return rename(cte.query(), without);
+    }
+
+    private static Expr refuseSubquery(Expr expr) {
+        if (expr.contains(Expr.Subquery.class::isInstance)) {
+            throw SqlErrors.invalid("A recursive CTE cannot have a subquery in its own ORDER BY or LIMIT");
+        }
+        return expr;
+    }
+
+    private Relation renameTable(Relation.Table table, Map<String, String> ctes) {
+        String generated = table.path().size() == 1 ? ctes.get(table.name().toLowerCase(Locale.ROOT)) : null;
+        if (generated == null) {
+            generated = "source_" + (references.size() + 1);
+            references.put(generated, table.path());
+        }
+        return new Relation.Table(List.of(generated), table.alias().orNamed(table.name()));
+    }
+}

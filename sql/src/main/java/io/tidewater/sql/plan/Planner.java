@@ -1,0 +1,117 @@
+package io.tidewater.sql.plan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Parses and plans SELECTs, and remembers both. Any thread may call, and calls block. */
+public final class Planner {
+    private static final int CACHED_STATEMENTS = 512;
+
+    /** Longer statements are seldom repeated, and would make the caches' size unbounded. */
+    private static final int MAX_CACHED_CHARS = 8 << 10;
+
+    /** All that a plan depends on. The statement compares by identity. */
+    private record Shape(
+            ParsedSelect statement, Map<Integer, Expr> literals, Map<String, Source> sources, Set<Long> smallTables) {}
+
+    private final Engine engine;
+    private final Parser parser;
+    private final Cache<String, ParsedSelect> statements = Caches.ofCount(CACHED_STATEMENTS);
+    private final Cache<Shape, Plan> plans = Caches.ofCount(CACHED_STATEMENTS);
+
+    public Planner(Engine engine) {
+        this.engine = engine;
+        this.parser = new Parser(engine);
+    }
+
+    /** Parses the SELECT that starts at this index. */
+    public ParsedSelect parse(String sql, int start, Deadline deadline) {
+        return sql.length() > MAX_CACHED_CHARS
+                ? new ParsedSelect(parser.parse(sql, start, deadline))
+                : Caches.getOrCompute(
+                        statements, sql, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
+    }
+
+    /**
+     * Plans a statement.
+     *
+     * @param sources by the statement's {@linkplain ParsedSelect#references references}
+     * @param smallTables the IDs of the tables that may be broadcast
+     */
+    public Plan plan(
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            Set<Long> smallTables,
+            Arguments arguments,
+            Deadline deadline) {
+        Map<Integer, Expr> literals = statement.shapingParameters().stream()
+                .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
+        Shape shape = new Shape(statement, literals, sources, smallTables);
+        return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
+                ? Caches.getOrCompute(plans, shape, () -> plan(shape, arguments, deadline))
+                : plan(shape, arguments, deadline);
+    }
+
+    /** A statement's types, before its parameters have values. */
+    public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
+        Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
+        Engine.Description found = binder.describe(declare(statement.query(), new HashMap<>(sources), binder));
+        List<ResultColumn> parameters = found.parameters();
+        return new Engine.Description(
+                parameters.subList(0, Math.min(parameters.size(), statement.parameterCount())), found.columns());
+    }
+
+    private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {
+        Binder binder = new Binder(engine, shape.statement().parameterCount(), arguments.values(), deadline);
+        Map<String, Source> sources = new HashMap<>(shape.sources());
+        Query filled = shape.statement()
+                .query()
+                .rewriteExpressions(node -> node instanceof Expr.Parameter(int number)
+                        ? shape.literals().getOrDefault(number, node)
+                        : node);
+        Query query = declare(filled, sources, binder);
+        // The statement is bound as it was written, so its errors and its types are DuckDB's own.
+        List<ResultColumn> columns = binder.describe(query).columns();
+        BlockPlanner.Context context =
+                new BlockPlanner.Context(sources, shape.smallTables(), binder, new ArrayList<>());
+        Query planned = InnerFilters.apply(query, sources)
+                .rewriteExpressions(Planner::narrowExists)
+                .rewrite(block -> BlockPlanner.plan(block, context));
+        List<Read> reads = List.copyOf(context.reads());
+        return new Plan(binder.print(planned), reads, columns, StepPlanner.plan(planned, reads, columns));
+    }
+
+    private static Query declare(Query query, Map<String, Source> sources, Binder binder) {
+        Query exposed = query.rewrite(block -> HiddenColumns.expose(block, sources));
+        sources.forEach((name, source) -> binder.declare(name, source.columns()));
+        return exposed;
+    }
+
+    /** {@code EXISTS (SELECT * ...)} needs none of the columns that it seems to. */
+    private static Expr narrowExists(Expr node) {
+        if (node instanceof Expr.Subquery subquery
+                && subquery.form() == Expr.Subquery.Form.EXISTS
+                && subquery.query().body() instanceof Select select
+                && subquery.query().orderBy().isEmpty()
+                && select.items().equals(List.of(Item.of(Expr.Star.ALL)))
+                && !Aggregation.groups(subquery.query(), select)) {
+            return subquery.withQuery(
+                    subquery.query().withBody(select.withItems(List.of(Item.of(Expr.Literal.of(1))))));
+        }
+        return node;
+    }
+}

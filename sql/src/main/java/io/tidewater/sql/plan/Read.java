@@ -1,0 +1,105 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Conditions.Condition;
+import io.tidewater.sql.tree.Expr;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One input of the coordinator's statement. */
+public sealed interface Read {
+    /** The name by which the statement reads it. */
+    String input();
+
+    List<ResultColumn> columns();
+
+    /** A scan of a table. Without a fragment, it gives the fields of all rows that the conditions do not rule out. */
+    record Scan(
+            String input,
+            TableDefinition table,
+            List<Column> fields,
+            List<Condition> conditions,
+            @Nullable Fragment fragment)
+            implements Read {
+        @Override
+        public List<ResultColumn> columns() {
+            return fragment == null ? Results.columnsOf(fields) : fragment.columns();
+        }
+
+        /** Whether its result grows with the table, as one of partial aggregates or of the first rows need not. */
+        public boolean givesRows() {
+            return fragment == null || fragment.work() == Work.FILTER;
+        }
+
+        /** Whether it asks for given keys, a span of time or any few rows, rather than for all of history. */
+        public boolean isNarrow() {
+            return Conditions.namesKeys(conditions, table)
+                    || Conditions.hasStartTime(conditions, table)
+                    || (fragment != null && fragment.work() == Work.LIMIT);
+        }
+    }
+
+    /** What a fragment does once it has filtered its rows. */
+    enum Work {
+        FILTER,
+        LIMIT,
+        TOP_N,
+        PARTIAL_AGGREGATE
+    }
+
+    /**
+     * What a scan runs where the rows are.
+     *
+     * @param broadcast small tables that it joins with
+     * @param rollup the same as the SQL, if the scan's conditions all turn into exact filters
+     */
+    record Fragment(
+            Work work,
+            String sql,
+            List<ResultColumn> columns,
+            List<Scan> broadcast,
+            @Nullable Rollup rollup) {
+        /** The name by which its SQL reads the scanned rows. */
+        public static final String ROWS = "scanned";
+    }
+
+    /** The rows that an index finds, or a fragment's partial aggregates of them. {@code query} is a string or a parameter. */
+    record Search(
+            String input,
+            TableDefinition table,
+            IndexDefinition index,
+            Expr query,
+            List<Column> fields,
+            List<Condition> conditions,
+            @Nullable Fragment fragment,
+            @Nullable Ranking ranking)
+            implements Read {
+        @Override
+        public List<ResultColumn> columns() {
+            return fragment == null ? Results.columnsOf(fields) : fragment.columns();
+        }
+    }
+
+    /** A search's LIMIT, OFFSET and first sort key, which for the indexed text is its score. */
+    record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending, boolean hasMoreKeys) {}
+
+    /** A view's partial rows. The conditions are on its keys. */
+    record View(String input, Source.View view, List<Condition> conditions) implements Read {
+        @Override
+        public List<ResultColumn> columns() {
+            return Results.columnsOf(view.plan().partialColumns());
+        }
+    }
+
+    record Internal(String input, Source.Internal table) implements Read {
+        @Override
+        public List<ResultColumn> columns() {
+            return table.columns();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.tidewater.sql.plan;
+
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Relation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Says which table a column of one FROM clause surely belongs to. It is no binder: DuckDB has already bound the whole
+ * statement, and a name that is in any doubt here stays unresolved, which keeps its expression on the coordinator.
+ */
+final class Scope {
+    private final Map<String, Source> sources;
+    private final List<Relation.Table> members = new ArrayList<>();
+    private final List<Relation.Join> joins = new ArrayList<>();
+    private boolean hasStrangers;
+
+    /** The scope of a FROM clause, or of the two sides of one join. */
+    Scope(List<Relation> relations, Map<String, Source> sources) {
+        this.sources = sources;
+        relations.forEach(this::add);
+    }
+
+    /** The relations whose columns can be named from above, which the right side of a SEMI or ANTI join is not. */
+    static List<Relation> visible(Relation relation) {
+        if (!(relation instanceof Relation.Join join)) {
+            return List.of(relation);
+        }
+        List<Relation> leaves = new ArrayList<>(visible(join.left()));
+        if (!onlyFilters(join)) {
+            leaves.addAll(visible(join.right()));
+        }
+        return leaves;
+    }
+
+    private static boolean onlyFilters(Relation.Join join) {
+        return join.type() == Relation.Join.Type.SEMI || join.type() == Relation.Join.Type.ANTI;
+    }
+
+    private void add(Relation relation) {
+        relation.nodes(Relation.Join.class).forEach(joins::add);
+        hasStrangers |= joins.stream().anyMatch(Scope::onlyFilters);
+        for (Relation leaf : visible(relation)) {
+            if (leaf instanceof Relation.Table table
+                    && sources.containsKey(table.name())
+                    && table.alias().columns().isEmpty()
+                    && table.alias().sample().isEmpty()) {
+                members.add(table);
+            } else {
+                hasStrangers = true;
+            }
+        }
+    }
+
+    List<Relation.Table> members() {
+        return members;
+    }
+
+    /** Whether FROM holds nothing but tables and views whose columns go by their own names. */
+    boolean isComplete() {
+        return !hasStrangers;
+    }
+
+    /** The column as {@code alias.column}, spelled as they are declared. */
+    Optional<Expr.Name> resolve(Expr.Name name) {
+        List<String> path = name.path();
+        String column = path.getLast();
+        if (path.size() > 2 || (path.size() == 1 && isMerged(column) && !leftmostWins())) {
+            return Optional.empty();
+        }
+        for (Relation.Table member : members) {
+            String alias = member.alias().name();
+            if (path.size() == 1 || alias.equalsIgnoreCase(path.getFirst())) {
+                for (ResultColumn candidate : source(member).columns()) {
+                    if (candidate.name().equalsIgnoreCase(column)) {
+                        return Optional.of(Expr.Name.of(alias, candidate.name()));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** The expression with every column resolved, if they all can be. */
+    Optional<Expr> resolveAll(Expr expr) {
+        return substitute(expr, name -> resolve(name).map(Expr.class::cast));
+    }
+
+    /** Replaces every name, or gives nothing. A lambda declares names of its own, so it always gives nothing. */
+    static Optional<Expr> substitute(Expr expr, Function<Expr.Name, Optional<Expr>> meaning) {
+        if (expr.contains(Scope::mayBeLambda)
+                || expr.nodes(Expr.Name.class)
+                        .anyMatch(name -> meaning.apply(name).isEmpty())) {
+            return Optional.empty();
+        }
+        return Optional.of(expr.rewrite(
+                node -> node instanceof Expr.Name name ? meaning.apply(name).orElseThrow() : node));
+    }
+
+    /**
+     * Whether a subquery's columns surely go by these names, of which some may be empty. DuckDB gives a repeated name a suffix,
+     * and names an expression after its text. Either can take the place of a later column's own name.
+     */
+    static boolean keepTheirNames(List<String> names) {
+        List<String> given = names.stream()
+                .filter(name -> !name.isEmpty())
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .toList();
+        return Set.copyOf(given).size() == given.size()
+                && (given.size() == names.size()
+                        || given.stream().allMatch(name -> name.matches("(?!null$)[a-z_]\\w*")));
+    }
+
+    Source source(Relation.Table member) {
+        return Optional.ofNullable(sources.get(member.name())).orElseThrow();
+    }
+
+    private static boolean mayBeLambda(Expr expr) {
+        return Exprs.isOperation(expr, Operator.LAMBDA)
+                || (Exprs.isOperation(expr, Operator.ARROW) && !(expr.children().getLast() instanceof Expr.Literal));
+    }
+
+    private boolean isMerged(String column) {
+        return joins.stream()
+                .anyMatch(join -> join.match() == Relation.Join.Match.NATURAL
+                        || join.using().stream().anyMatch(column::equalsIgnoreCase));
+    }
+
+    /** A USING column is the left side's, unless an outer join keeps rows of the right. */
+    private boolean leftmostWins() {
+        return isComplete()
+                && joins.stream()
+                        .allMatch(join -> join.match() != Relation.Join.Match.ASOF
+                                && (join.type() == Relation.Join.Type.INNER || join.type() == Relation.Join.Type.LEFT));
+    }
+}

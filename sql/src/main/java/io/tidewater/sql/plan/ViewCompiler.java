@@ -1,0 +1,122 @@
+package io.tidewater.sql.plan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Checks that a SELECT can be kept up to date from partial rows, and splits it. Any thread may call, and it blocks. */
+public final class ViewCompiler {
+    private static final String INPUT = "view_rows";
+    private static final int CACHED_PLANS = 1024;
+
+    private final Engine engine;
+    private final Parser parser;
+    private final Cache<ViewDefinition, ViewPlan> plans = Caches.ofCount(CACHED_PLANS);
+
+    public ViewCompiler(Engine engine) {
+        this.engine = engine;
+        this.parser = new Parser(engine);
+    }
+
+    /** The one table that a view's SELECT reads. */
+    public static Relation.Table tableOf(Query query) {
+        if (query.ctes().isEmpty()
+                && query.body() instanceof Select select
+                && select.from() instanceof Relation.Table table
+                && table.alias().columns().isEmpty()
+                && table.alias().sample().isEmpty()) {
+            return table;
+        }
+        throw refusal("it must be one SELECT from one table, without joins, subqueries or WITH");
+    }
+
+    /** Plans are cached. The name in FROM is not looked at, since the table may have been renamed. */
+    public ViewPlan compile(TableDefinition table, ViewDefinition view, Deadline deadline) {
+        return Caches.getOrCompute(plans, view, () -> {
+            try {
+                return split(table, view, deadline);
+            } catch (NotPushable e) {
+                throw refusal(String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    private ViewPlan split(TableDefinition table, ViewDefinition view, Deadline deadline) {
+        Query written = Confinement.apply(parser.parse(view.sql(), deadline));
+        Relation.Table named = tableOf(written);
+        String alias = named.alias().orNamed(named.name()).name();
+        Select select = ((Select) written.body()).withFrom(Relation.Table.of(INPUT, alias));
+        Query block = written.withBody(select);
+        requireIncremental(block, select);
+
+        List<Column> fields = new ArrayList<>(table.schema(view.schemaVersion()).columns());
+        fields.addAll(List.of(Column.PARTITION, Column.POSITION));
+        Source source = new Source.Table(table, fields);
+        Binder binder = new Binder(engine, 0, List.of(), deadline);
+        binder.declare(INPUT, source.columns());
+        requireDistinctNames(binder.describe(block).columns());
+
+        Scope scope = new Scope(List.of(select.from()), Map.of(INPUT, source));
+        Aggregation aggregation = new Aggregation(block, select, scope, binder);
+        NotPushable.unless(!aggregation.hasGroupingSets(), "it cannot have ROLLUP, CUBE or GROUPING SETS");
+        Expr where =
+                Exprs.mapNullable(select.where(), expr -> scope.resolveAll(expr).orElseThrow(NotPushable::new));
+        Set<String> used = aggregation
+                .partials()
+                .fromRows(select.from(), where)
+                .allNodes()
+                .filter(Expr.Name.class::isInstance)
+                .map(name -> ((Expr.Name) name).path().getLast())
+                .collect(Collectors.toSet());
+        List<Column> read =
+                fields.stream().filter(field -> used.contains(field.name())).toList();
+        return new ViewPlan(aggregation, alias, where, read.isEmpty() ? List.of(Column.PARTITION) : read);
+    }
+
+    private static void requireIncremental(Query block, Select select) {
+        NotPushable.unless(Aggregation.groups(block, select), "it must have a GROUP BY or an aggregate");
+        NotPushable.unless(
+                block.orderBy().isEmpty() && block.limit().equals(Query.Limit.NONE),
+                "it cannot have ORDER BY or LIMIT; put them in the queries that read it");
+        block.allNodes().forEach(node -> {
+            NotPushable.unless(!(node instanceof Expr.Parameter), "it cannot have parameters or read the clock");
+            NotPushable.unless(
+                    !(node instanceof Expr.Subquery || node instanceof Expr.Window),
+                    "it cannot have subqueries or window functions");
+            NotPushable.unless(
+                    !Functions.is(node, Functions.Kind.VOLATILE) && !Exprs.isCall(node, "any_value"),
+                    "the same rows must always give it the same values");
+        });
+    }
+
+    private static void requireDistinctNames(List<ResultColumn> columns) {
+        Set<String> names = new HashSet<>();
+        for (ResultColumn column : columns) {
+            NotPushable.unless(
+                    names.add(column.name().toLowerCase(Locale.ROOT)), "two columns are named " + column.name());
+        }
+    }
+
+    private static RuntimeException refusal(String reason) {
+        return SqlErrors.invalid("This SELECT cannot be a materialized view: %s", reason);
+    }
+}

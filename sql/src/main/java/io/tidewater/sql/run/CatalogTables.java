@@ -1,0 +1,100 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.run.Names.Entry;
+import io.tidewater.sql.statement.Command.ObjectKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code system.tables} and {@code system.columns}. */
+final class CatalogTables {
+    /** A column of a table or view. */
+    record Described(String name, String type, boolean nullable) {}
+
+    private final Names names;
+    private final ViewCompiler views;
+
+    CatalogTables(Names names, ViewCompiler views) {
+        this.names = names;
+        this.views = views;
+    }
+
+    SystemTable tables() {
+        return new ComputedTable(
+                "tables",
+                "name TEXT, kind TEXT, table_name TEXT, table_id BIGINT, partitions INTEGER, schema_version INTEGER,"
+                        + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT",
+                (access, _) -> names.all(access).stream().map(CatalogTables::tableRow));
+    }
+
+    SystemTable columns() {
+        return new ComputedTable(
+                "columns",
+                "table_name TEXT, column_name TEXT, ordinal INTEGER, type TEXT, nullable BOOLEAN",
+                (access, deadline) -> names.all(access).stream().flatMap(entry -> columnRows(entry, deadline)));
+    }
+
+    List<Described> describe(Entry entry, Deadline deadline) {
+        return switch (entry.kind()) {
+            case TABLE ->
+                entry.table().schema().columns().stream()
+                        .map(column ->
+                                new Described(column.name(), column.type().toString(), column.nullable()))
+                        .toList();
+            case VIEW ->
+                describe(views.compile(entry.table(), entry.view(), deadline).columns());
+            case INDEX -> List.of();
+        };
+    }
+
+    static List<Described> describe(List<ResultColumn> columns) {
+        return columns.stream()
+                .map(column -> new Described(column.name(), column.sqlType(), true))
+                .toList();
+    }
+
+    static String kindOf(Entry entry) {
+        return entry.kind().name().toLowerCase(Locale.ROOT);
+    }
+
+    private Stream<List<@Nullable Object>> columnRows(Entry entry, Deadline deadline) {
+        List<List<@Nullable Object>> rows = new ArrayList<>();
+        for (Described column : describe(entry, deadline)) {
+            rows.add(Arrays.asList(entry.name(), column.name(), rows.size() + 1, column.type(), column.nullable()));
+        }
+        return rows.stream();
+    }
+
+    private static List<@Nullable Object> tableRow(Entry entry) {
+        TableDefinition table = entry.table();
+        return Arrays.asList(
+                entry.name(),
+                kindOf(entry),
+                table.name(),
+                table.id(),
+                table.partitionCount(),
+                table.schema().version(),
+                table.timeColumn().map(Column::name).orElse(null),
+                table.keyColumn().map(Column::name).orElse(null),
+                table.retentionMillis() == 0 ? null : table.retentionMillis(),
+                entry.kind() == ObjectKind.VIEW ? entry.view().sql() : indexedColumn(entry));
+    }
+
+    private static @Nullable String indexedColumn(Entry entry) {
+        return entry.table().indexes().stream()
+                .filter(index -> index.name().equals(entry.name()))
+                .flatMap(index -> entry.table().schema().find(index.fieldId()).stream())
+                .map(Column::name)
+                .findFirst()
+                .orElse(null);
+    }
+}

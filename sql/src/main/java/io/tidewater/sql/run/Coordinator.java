@@ -1,0 +1,245 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.CommandParser;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Runs each kind of statement, with this node as its coordinator. */
+public final class Coordinator implements SqlService, AutoCloseable {
+    public static final List<Setting<?>> SETTINGS = Stream.concat(
+                    Admission.SETTINGS.stream(), Stream.of(Selects.SMALL_TABLE_ROWS))
+            .toList();
+
+    private static final int MAX_SQL_CHARS = 1 << 20;
+
+    private static final long DESCRIBE_MILLIS = 30_000;
+    private static final List<ResultColumn> PLAN_COLUMNS = List.of(text("plan"));
+    private static final List<ResultColumn> TABLE_COLUMNS = List.of(text("name"), text("kind"));
+    private static final List<ResultColumn> DESCRIPTION_COLUMNS =
+            List.of(text("column_name"), text("column_type"), ResultColumn.of("nullable", ColumnType.BOOLEAN));
+
+    private final Names names;
+    private final QueryLog log;
+    private final CatalogTables catalogTables;
+    private final SystemTables systemTables;
+    private final Selects selects;
+    private final Inserts inserts;
+    private final Ddl ddl;
+
+    public Coordinator(
+            NodeContext node,
+            Engine engine,
+            Cluster cluster,
+            Readers readers,
+            RowWriter writer,
+            List<SystemTable> otherSystemTables) {
+        Parser parser = new Parser(engine);
+        ViewCompiler views = new ViewCompiler(engine);
+        names = new Names(cluster);
+        log = new QueryLog(node, cluster);
+        catalogTables = new CatalogTables(names, views);
+        systemTables = new SystemTables(Stream.concat(
+                        otherSystemTables.stream(),
+                        Stream.of(log.table(), catalogTables.tables(), catalogTables.columns()))
+                .toList());
+        selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
+        inserts = new Inserts(names, parser, selects, writer);
+        ddl = new Ddl(cluster, readers.cuts(), names, parser, views);
+    }
+
+    @Override
+    public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+        return asQuery(request, access, cancel, query -> run(parse(request.sql()), query));
+    }
+
+    @Override
+    public Insertion evaluate(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+        return asQuery(request, access, cancel, query -> {
+            if (!(parse(request.sql()) instanceof Command.Insert insert)) {
+                throw SqlErrors.invalid("Expected an INSERT");
+            }
+            Inserts.Rows rows = inserts.evaluate(insert, query);
+            query.end(null);
+            return new Insertion(rows.table(), rows.batch());
+        });
+    }
+
+    private <T> T asQuery(
+            QueryRequest request, Access access, CompletableFuture<?> cancel, Function<RunningQuery, T> work) {
+        RunningQuery query = log.begin(request, access);
+        cancel.thenRun(() -> query.end(RunningQuery.cancelled()));
+        try {
+            return work.apply(query);
+        } catch (RuntimeException | StackOverflowError e) {
+            TidewaterException failure = toError(e, request.sql());
+            query.end(failure);
+            // A write's own error says what became of its rows.
+            throw failure.problem().outcome() == null ? query.reasonOr(failure) : failure;
+        }
+    }
+
+    @Override
+    public Description describe(String sql, Access access) {
+        Deadline deadline = Deadline.afterMillis(DESCRIBE_MILLIS);
+        try {
+            return switch (parse(sql)) {
+                case Command.Select(int start) -> describe(sql, start, access, deadline);
+                case Command.Explain explain ->
+                    new Description(
+                            describe(sql, explain.start(), access, deadline).parameters(), PLAN_COLUMNS);
+                case Command.Insert insert ->
+                    new Description(inserts.describeParameters(insert, sql, access, deadline), List.of());
+                case Command.ShowTables _ -> new Description(List.of(), TABLE_COLUMNS);
+                case Command.DescribeTable _, Command.DescribeSelect _ ->
+                    new Description(List.of(), DESCRIPTION_COLUMNS);
+                case Command.Definition _, Command.CancelQuery _ -> new Description(List.of(), List.of());
+            };
+        } catch (RuntimeException | StackOverflowError e) {
+            throw toError(e, sql);
+        }
+    }
+
+    @Override
+    public void close() {
+        log.close();
+    }
+
+    private Description describe(String sql, int start, Access access, Deadline deadline) {
+        Engine.Description found = selects.describe(selects.parse(sql, start, deadline), access, deadline);
+        return new Description(found.parameters(), found.columns());
+    }
+
+    private QueryResult run(Command command, RunningQuery query) {
+        return switch (command) {
+            case Command.Select(int start) -> {
+                Selects.Planned select = plan(start, query);
+                BatchStream rows = select.start();
+                yield new StatementResult("SELECT", head(select.plan().columns(), select.snapshot()), rows, query);
+            }
+            case Command.Explain explain -> explain(explain, query);
+            case Command.Insert insert -> done("INSERT", inserts.run(insert, query), query);
+            case Command.Definition definition -> {
+                ddl.run(definition, query);
+                yield done(definition.tag(), head(List.of()), query);
+            }
+            case Command.CancelQuery(String queryId) -> {
+                log.cancel(queryId, query);
+                yield done("CANCEL", head(List.of()), query);
+            }
+            case Command.ShowTables _ ->
+                listing(
+                        "SHOW",
+                        head(TABLE_COLUMNS),
+                        names.all(query.access()).stream()
+                                .map(entry -> List.of(entry.name(), CatalogTables.kindOf(entry))),
+                        query);
+            case Command.DescribeTable(List<String> path) -> description(describeTable(path, query), query);
+            case Command.DescribeSelect(int start) ->
+                description(
+                        CatalogTables.describe(describe(query.sql(), start, query.access(), query.deadline())
+                                .columns()),
+                        query);
+        };
+    }
+
+    private Selects.Planned plan(int start, RunningQuery query) {
+        return selects.plan(selects.parse(query.sql(), start, query.deadline()), query);
+    }
+
+    private QueryResult explain(Command.Explain explain, RunningQuery query) {
+        Selects.Planned select = plan(explain.start(), query);
+        List<String> totals = new ArrayList<>();
+        if (explain.analyze()) {
+            long plannedMicros = query.elapsedMicros();
+            long count = 0;
+            BatchStream rows = select.start();
+            for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                count += batch.rowCount();
+            }
+            totals.add("Result: %d rows in %s, of which cuts and planning took %s"
+                    .formatted(count, Explanation.millis(query.elapsedMicros()), Explanation.millis(plannedMicros)));
+        }
+        Stream<String> lines = Stream.concat(Explanation.of(select).stream(), totals.stream());
+        return listing("EXPLAIN", head(PLAN_COLUMNS, select.snapshot()), lines.map(List::of), query);
+    }
+
+    private List<CatalogTables.Described> describeTable(List<String> path, RunningQuery query) {
+        if (SystemTables.isNamedBy(path)) {
+            return CatalogTables.describe(systemTables.source(path.getLast()).columns());
+        }
+        Names.Entry entry =
+                names.require(CommandParser.tableName(path), query.access(), Access.Right.READ, query.deadline());
+        return catalogTables.describe(entry, query.deadline());
+    }
+
+    private static QueryResult description(List<CatalogTables.Described> columns, RunningQuery query) {
+        return listing(
+                "DESCRIBE",
+                head(DESCRIPTION_COLUMNS),
+                columns.stream().map(column -> List.of(column.name(), column.type(), column.nullable())),
+                query);
+    }
+
+    private static QueryResult listing(
+            String command, QueryPage.Head head, Stream<? extends List<?>> rows, RunningQuery query) {
+        return new StatementResult(command, head, new RowStream(head.columns(), rows), query);
+    }
+
+    private static QueryResult done(String command, QueryPage.Head head, RunningQuery query) {
+        query.end(null);
+        return listing(command, head, Stream.empty(), query);
+    }
+
+    private static QueryPage.Head head(List<ResultColumn> columns) {
+        return new QueryPage.Head(columns, Token.of(List.of()), List.of(), null);
+    }
+
+    private static QueryPage.Head head(List<ResultColumn> columns, Snapshot snapshot) {
+        return new QueryPage.Head(columns, snapshot.token(), snapshot.behind(), null);
+    }
+
+    private static Command parse(String sql) {
+        if (sql.length() > MAX_SQL_CHARS) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE,
+                    "A statement can have at most %d characters; send many rows as a write".formatted(MAX_SQL_CHARS));
+        }
+        return CommandParser.parse(sql);
+    }
+
+    private static TidewaterException toError(Throwable failure, String sql) {
+        return failure instanceof StackOverflowError
+                ? SqlErrors.tooDeep()
+                : Carets.relocate(TidewaterException.from(failure), sql);
+    }
+
+    private static ResultColumn text(String name) {
+        return ResultColumn.of(name, ColumnType.TEXT);
+    }
+}

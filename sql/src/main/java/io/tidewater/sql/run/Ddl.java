@@ -1,0 +1,183 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.run.Names.Entry;
+import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.statement.CommandParser;
+import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.SqlErrors;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Carries out CREATE, ALTER and DROP through the controller. */
+final class Ddl {
+    /** Each lost race means that some other change has won, so this many can be made to one table at once. */
+    private static final int MAX_ATTEMPTS = 32;
+
+    private static final long START_PATIENCE_MILLIS = 10_000;
+
+    private final SecureRandom random = new SecureRandom();
+    private final Cluster cluster;
+    private final Supplier<Cuts> cuts;
+    private final Names names;
+    private final Parser parser;
+    private final ViewCompiler views;
+
+    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views) {
+        this.cluster = cluster;
+        this.cuts = cuts;
+        this.names = names;
+        this.parser = parser;
+        this.views = views;
+    }
+
+    void run(Command.Definition command, RunningQuery query) {
+        for (int attempt = 1; ; attempt++) {
+            long version = names.refresh(query.deadline()).version();
+            try {
+                apply(command, query);
+                return;
+            } catch (TidewaterException e) {
+                // The statement is judged again against whatever overtook it, which may make it a no-op or an error.
+                boolean mayHaveRaced = e.code() == ErrorCode.INVALID_SQL
+                        || e.code() == ErrorCode.NOT_FOUND
+                        || e.problem().outcome() == Outcome.NOT_WRITTEN;
+                if (!mayHaveRaced
+                        || attempt == MAX_ATTEMPTS
+                        || names.refresh(query.deadline()).version() == version) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    /**
+     * A new partition reads the catalog once before it serves, so until then an outage of the store would stop its writes. The
+     * table exists whether or not they all start in time.
+     */
+    private void awaitPartitions(TableDefinition table, RunningQuery query) {
+        Deadline patience = query.deadline()
+                .atMostMillis(Math.min(START_PATIENCE_MILLIS, query.deadline().remainingMillis() / 2));
+        query.await(cuts.get()
+                .choose(table.id(), List.of(), List.of(), false, patience)
+                .handle((_, _) -> table));
+    }
+
+    private void apply(Command.Definition command, RunningQuery query) {
+        switch (command) {
+            case Command.CreateTable create -> {
+                query.access().require(Access.Right.ADMIN, create.name());
+                TableDefinition table = Definitions.create(create, newId());
+                if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
+                    query.await(cluster.createTable(table, query.deadline()));
+                    awaitPartitions(table, query);
+                }
+            }
+            case Command.CreateView create -> createView(create, query);
+            case Command.CreateIndex create -> {
+                TableDefinition table = table(create.table(), query);
+                if (isFree(create.name(), create.ifNotExists(), ObjectKind.INDEX)) {
+                    replace(Definitions.addIndex(table, create, newId()), query);
+                }
+            }
+            case Command.AlterTable alter -> alter(alter, query);
+            case Command.Drop drop ->
+                find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
+        }
+    }
+
+    private void createView(Command.CreateView create, RunningQuery query) {
+        String tableName = CommandParser.tableName(
+                ViewCompiler.tableOf(parser.parse(query.sql(), create.start(), query.deadline()))
+                        .path());
+        TableDefinition table = table(tableName, query);
+        if (isFree(create.name(), create.ifNotExists(), ObjectKind.VIEW)) {
+            ViewDefinition view = new ViewDefinition(
+                    newId(),
+                    create.name(),
+                    query.sql().substring(create.start()).strip(),
+                    table.schema().version());
+            views.compile(table, view, query.deadline());
+            replace(Definitions.addView(table, view), query);
+        }
+    }
+
+    private void alter(Command.AlterTable alter, RunningQuery query) {
+        Optional<Entry> entry = find(alter.name(), alter.ifExists(), query);
+        if (entry.isEmpty()) {
+            return;
+        }
+        TableDefinition table = entry.get().require(ObjectKind.TABLE).table();
+        if (alter.change() instanceof Command.RenameTable(String newName) && !newName.equalsIgnoreCase(table.name())) {
+            query.access().require(Access.Right.ADMIN, newName);
+            isFree(newName, false, ObjectKind.TABLE);
+        }
+        Deadline deadline = query.deadline();
+        TableDefinition altered = Definitions.alter(
+                table,
+                alter.change(),
+                view -> views.compile(table, view, deadline).tableColumns());
+        if (altered.revision() != table.revision()) {
+            replace(altered, query);
+        }
+    }
+
+    private void drop(Command.Drop drop, Entry entry, RunningQuery query) {
+        TableDefinition table = entry.require(drop.kind()).table();
+        if (drop.kind() != ObjectKind.TABLE) {
+            replace(Definitions.dropStage(table, entry.name()), query);
+        } else if (drop.restrict()
+                && !(table.views().isEmpty() && table.indexes().isEmpty())) {
+            throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
+        } else {
+            query.await(cluster.dropTable(table.id(), query.deadline()));
+        }
+    }
+
+    private void replace(TableDefinition table, RunningQuery query) {
+        query.await(cluster.alterTable(table, query.deadline()));
+    }
+
+    private TableDefinition table(String name, RunningQuery query) {
+        return find(name, false, query).orElseThrow().require(ObjectKind.TABLE).table();
+    }
+
+    private Optional<Entry> find(String name, boolean mayBeMissing, RunningQuery query) {
+        Optional<Entry> entry = names.findKnown(name);
+        entry.ifPresentOrElse(
+                found -> query.access().require(Access.Right.ADMIN, found.table()),
+                () -> query.access().require(Access.Right.ADMIN, name));
+        if (entry.isEmpty() && !mayBeMissing) {
+            throw names.notFound(name, query.access());
+        }
+        return entry;
+    }
+
+    /** False if there is such a thing already and that is allowed. Any other clash is an error. */
+    private boolean isFree(String name, boolean mayExist, ObjectKind kind) {
+        Optional<Entry> taken = names.findKnown(name);
+        if (taken.isPresent() && !(mayExist && taken.get().kind() == kind)) {
+            throw SqlErrors.invalid(
+                    "A %s named %s already exists",
+                    Names.label(taken.get().kind()), taken.get().name());
+        }
+        return taken.isEmpty();
+    }
+
+    private long newId() {
+        return random.nextLong(1, Long.MAX_VALUE);
+    }
+}

@@ -1,0 +1,254 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.sql.extension.Searches;
+import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Conditions;
+import io.tidewater.sql.plan.Constants;
+import io.tidewater.sql.plan.Plan;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.tree.Expr;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one plan's reads into the engine's inputs, at the statement's cuts. */
+final class Inputs {
+    /** Every node that takes part gets a copy. */
+    private static final long MAX_BROADCAST_BYTES = 8 << 20;
+
+    /** Scans that are begun before their turn to be collected. */
+    private static final int READ_AHEAD = 4;
+
+    /** DuckDB multiplies estimates, which must not overflow. */
+    private static final long MAX_ESTIMATED_ROWS = 1L << 32;
+
+    private static final int MAX_RANKED_HITS = 100_000;
+
+    private final Engine engine;
+    private final Readers readers;
+    private final SystemTables systemTables;
+    private final RunningQuery query;
+    private final Snapshot snapshot;
+    private final Arguments arguments;
+    private final Pruning pruning;
+    private final Map<String, Input> broadcast = new HashMap<>();
+    private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
+
+    Inputs(
+            Engine engine,
+            Readers readers,
+            SystemTables systemTables,
+            RunningQuery query,
+            Snapshot snapshot,
+            Arguments arguments) {
+        this.engine = engine;
+        this.readers = readers;
+        this.systemTables = systemTables;
+        this.query = query;
+        this.snapshot = snapshot;
+        this.arguments = arguments;
+        this.pruning = new Pruning(engine, arguments, query.deadline());
+    }
+
+    /** Collects the tables that the plan broadcasts. False if they turn out to be too large. */
+    boolean collectBroadcast(Plan plan) {
+        long bytes = 0;
+        for (Read.Scan small :
+                plan.reads().stream().flatMap(Inputs::broadcastOf).toList()) {
+            List<ColumnBatch> batches = new ArrayList<>();
+            try (BatchStream rows = opener(small).get()) {
+                for (ColumnBatch batch = rows.next(); batch != null; batch = rows.next()) {
+                    batches.add(batch);
+                    bytes += batch.sizeBytes();
+                    if (bytes > MAX_BROADCAST_BYTES) {
+                        broadcast.clear();
+                        return false;
+                    }
+                }
+            }
+            broadcast.put(small.input(), new Input.Batches(small.columns(), batches));
+        }
+        return true;
+    }
+
+    /**
+     * The inputs of the plan's own statement. They are streamed, except in a join: DuckDB must know their sizes to
+     * choose its order, so all but the largest are collected first.
+     */
+    Map<String, Input> of(Plan plan, boolean joins) {
+        Read.Scan streamed = joins ? largest(plan.reads()) : null;
+        Map<String, Input> inputs = new HashMap<>();
+        Deque<Map.Entry<String, BatchStream>> begun = new ArrayDeque<>();
+        for (Read read : plan.reads()) {
+            if (streamed != null && read.equals(streamed)) {
+                long rows = Math.min(snapshot.estimatedRows(streamed.table().id()), MAX_ESTIMATED_ROWS);
+                inputs.put(read.input(), new Input.Reopened(read.columns(), opener(read), rows));
+            } else if (!joins || plan.reads().size() == 1) {
+                inputs.put(read.input(), new Input.Reopened(read.columns(), opener(read)));
+            } else {
+                begun.add(Map.entry(read.input(), opener(read).get()));
+            }
+            if (begun.size() > READ_AHEAD) {
+                collect(begun.remove(), inputs);
+            }
+        }
+        begun.forEach(stream -> collect(stream, inputs));
+        return inputs;
+    }
+
+    /** The latest stream of a read, if it has been opened. */
+    @Nullable
+    MeteredStream opened(Read read) {
+        return opened.get(read.input());
+    }
+
+    static Stream<Read.Scan> broadcastOf(Read read) {
+        return read instanceof Read.Scan scan && scan.fragment() != null
+                ? scan.fragment().broadcast().stream()
+                : Stream.empty();
+    }
+
+    Pruning.Result filters(Read read) {
+        return pruning.filters(
+                switch (read) {
+                    case Read.Scan scan -> scan.conditions();
+                    case Read.Search search -> search.conditions();
+                    case Read.View view -> view.conditions();
+                    case Read.Internal _ -> List.of();
+                });
+    }
+
+    /** Filters that pass just the rows that meet the conditions, if there are such. */
+    Optional<List<ColumnFilter>> exactFilters(List<Conditions.Condition> conditions) {
+        return Optional.of(pruning.filters(conditions))
+                .filter(Pruning.Result::exact)
+                .map(Pruning.Result::filters);
+    }
+
+    private Read.@Nullable Scan largest(List<Read> reads) {
+        return reads.stream()
+                .flatMap(read -> read instanceof Read.Scan scan ? Stream.of(scan) : Stream.empty())
+                .filter(scan ->
+                        scan.givesRows() && !snapshot.isSmall(scan.table().id()))
+                .max(Comparator.comparingLong(
+                        scan -> snapshot.estimatedRows(scan.table().id())))
+                .orElse(null);
+    }
+
+    private void collect(Map.Entry<String, BatchStream> stream, Map<String, Input> inputs) {
+        inputs.put(
+                stream.getKey(),
+                query.hold(engine.materialize(stream.getValue()), Engine.Spool::close)
+                        .input());
+    }
+
+    /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
+    Supplier<BatchStream> opener(Read read) {
+        Pruning.Result pruned = filters(read);
+        return () -> {
+            MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned));
+            if (opened.put(read.input(), stream) == null) {
+                query.hold(
+                        read.input(),
+                        input -> Objects.requireNonNull(opened.get(input)).close());
+            }
+            return stream;
+        };
+    }
+
+    private BatchStream open(Read read, Pruning.Result pruned) {
+        List<ColumnFilter> filters = pruned.filters();
+        return switch (read) {
+            case Read.Scan scan -> scan(scan, pruned);
+            case Read.Search search -> search(search, pruned);
+            case Read.View(String _, var view, var _) ->
+                readers.views()
+                        .partials(
+                                new Views.Read(
+                                        view.table(),
+                                        view.definition(),
+                                        view.plan(),
+                                        snapshot.cut(view.table().id()),
+                                        filters,
+                                        Pruning.rowFilters(view.plan(), filters)),
+                                query.deadline());
+            case Read.Internal internal -> systemTables.rows(internal.table(), query.access(), query.deadline());
+        };
+    }
+
+    private Scans.Result scan(Read.Scan scan, Pruning.Result pruned) {
+        ScanRequest.Fragment fragment = null;
+        if (scan.fragment() != null) {
+            Map<String, Input> joined = new HashMap<>();
+            broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
+            fragment = new ScanRequest.Fragment(
+                    Read.Fragment.ROWS,
+                    new Statement(scan.fragment().sql(), arguments.values(), joined),
+                    pruned.exact() ? scan.fragment().rollup() : null,
+                    scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
+        }
+        Cut cut = snapshot.cut(scan.table().id());
+        return readers.scans()
+                .scan(new ScanRequest(cut, null, scan.fields(), pruned.filters(), fragment), query.deadline());
+    }
+
+    /** A search for NULL matches nothing. */
+    private BatchStream search(Read.Search search, Pruning.Result pruned) {
+        Read.Fragment fragment = search.fragment();
+        ScanRequest.Fragment summary = fragment == null
+                ? null
+                : new ScanRequest.Fragment(
+                        Read.Fragment.ROWS,
+                        new Statement(fragment.sql(), arguments.values(), Map.of()),
+                        pruned.exact() ? fragment.rollup() : null);
+        Searches.Ranking ranking = search.ranking() != null && pruned.exact() ? ranking(search.ranking()) : null;
+        return Constants.evaluate(search.query(), arguments)
+                .map(text -> new Searches.Read(
+                        search.table(),
+                        search.index(),
+                        text.toString(),
+                        snapshot.cut(search.table().id()),
+                        search.fields(),
+                        pruned.filters(),
+                        summary,
+                        ranking))
+                .map(read -> readers.searches().matches(read, query.deadline()))
+                .orElseGet(() -> new RowStream(search.columns(), Stream.empty()));
+    }
+
+    private Searches.@Nullable Ranking ranking(Read.Ranking ranking) {
+        long count = rankedHits(ranking.count()) + (ranking.offset() == null ? 0 : rankedHits(ranking.offset()));
+        return count < 1 || count >= MAX_RANKED_HITS
+                ? null
+                : new Searches.Ranking(
+                        (int) count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
+    }
+
+    private long rankedHits(Expr count) {
+        return Constants.evaluate(count, arguments)
+                .flatMap(value -> Constants.asFilterValue(value, ColumnType.BIGINT))
+                .map(value -> Math.clamp((Long) value, 0, MAX_RANKED_HITS))
+                .orElse(MAX_RANKED_HITS);
+    }
+}

@@ -1,0 +1,213 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.protocol.Laggard;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.schema.Column;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.statement.Command;
+import io.tidewater.sql.statement.Definitions;
+import io.tidewater.sql.statement.PlainValues;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Parser;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.SqlPrinter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
+ * and whether it was NULL to begin with. That tells a bad value's row and column, which DuckDB's own error would not.
+ */
+final class Inserts {
+    /** What to write, and the cut at which it was read. */
+    record Rows(TableDefinition table, ColumnBatch batch, Token cut, List<Laggard> behind) {}
+
+    private final Names names;
+    private final Parser parser;
+    private final Selects selects;
+    private final RowWriter writer;
+
+    Inserts(Names names, Parser parser, Selects selects, RowWriter writer) {
+        this.names = names;
+        this.parser = parser;
+        this.selects = selects;
+        this.writer = writer;
+    }
+
+    /** The head has no acknowledgment if there were no rows to write. */
+    QueryPage.Head run(Command.Insert insert, RunningQuery query) {
+        Rows rows = evaluate(insert, query);
+        WriteAck ack = rows.batch().rowCount() == 0 ? null : write(rows.table(), rows.batch(), query);
+        query.addRows(rows.batch().rowCount());
+        return new QueryPage.Head(List.of(), rows.cut(), rows.behind(), ack);
+    }
+
+    Rows evaluate(Command.Insert insert, RunningQuery query) {
+        try {
+            TableDefinition table = target(insert, query.access(), query.deadline());
+            query.addTables(List.of(table));
+            List<Column> columns = columns(insert, table);
+            return PlainValues.read(
+                            query.sql().substring(insert.start()),
+                            columns,
+                            query.request().params())
+                    .map(batch -> new Rows(table, batch, Token.of(List.of()), List.of()))
+                    .orElseGet(() -> compute(insert, table, columns, query));
+        } catch (TidewaterException e) {
+            throw new TidewaterException(e.problem().withOutcome(Outcome.NOT_WRITTEN), e);
+        }
+    }
+
+    List<ResultColumn> describeParameters(Command.Insert insert, String sql, Access access, Deadline deadline) {
+        List<Column> columns = columns(insert, target(insert, access, deadline));
+        Query source = parser.parse(sql, insert.start(), deadline);
+        Query typed = mapValues(
+                        source,
+                        columns,
+                        row -> pairs(row::get, columns).stream()
+                                .filter(Expr.Cast.class::isInstance)
+                                .toList())
+                .orElse(source);
+        return selects.describe(new ParsedSelect(typed), access, deadline).parameters();
+    }
+
+    private Rows compute(Command.Insert insert, TableDefinition table, List<Column> columns, RunningQuery query) {
+        Query source = parser.parse(query.sql(), insert.start(), query.deadline());
+        Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
+        Selects.Planned planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
+        if (values.isEmpty()) {
+            requireWidth(planned.plan().columns().size(), columns);
+        }
+        BatchStream pairs = planned.startWithin(sql -> values.isPresent() ? sql : converting(sql, columns));
+        return new Rows(
+                table,
+                collect(pairs, columns),
+                planned.snapshot().token(),
+                planned.snapshot().behind());
+    }
+
+    private WriteAck write(TableDefinition table, ColumnBatch batch, RunningQuery query) {
+        try {
+            return query.await(writer.write(table, batch, query.request().level(), query.deadline()));
+        } catch (TidewaterException e) {
+            throw e.problem().outcome() == null
+                    ? new TidewaterException(
+                            e.problem()
+                                    .withOutcome(
+                                            e.code() == ErrorCode.INVALID_ROW ? Outcome.NOT_WRITTEN : Outcome.UNKNOWN),
+                            e)
+                    : e;
+        }
+    }
+
+    private TableDefinition target(Command.Insert insert, Access access, Deadline deadline) {
+        return names.require(insert.table(), access, Access.Right.WRITE, deadline)
+                .require(Command.ObjectKind.TABLE)
+                .table();
+    }
+
+    private static List<Column> columns(Command.Insert insert, TableDefinition table) {
+        List<Column> columns = insert.columns().stream()
+                .map(name -> Definitions.column(table.schema(), name))
+                .toList();
+        if (Set.copyOf(columns).size() != columns.size()) {
+            throw SqlErrors.invalid("INSERT names a column twice");
+        }
+        return columns.isEmpty() ? table.schema().columns() : columns;
+    }
+
+    /** A bare VALUES is converted value by value, before DuckDB looks for one type for all of a column. */
+    private static Optional<Query> mapValues(Query source, List<Column> columns, UnaryOperator<List<Expr>> change) {
+        if (source.body() instanceof Select select
+                && select.from() instanceof Relation.Values values
+                && source.equals(Query.of(Select.of(List.of(Item.of(Expr.Star.ALL)), values, null)))) {
+            values.rows().forEach(row -> requireWidth(row.size(), columns));
+            return Optional.of(source.withBody(select.withFrom(
+                    new Relation.Values(values.rows().stream().map(change).toList(), values.alias()))));
+        }
+        return Optional.empty();
+    }
+
+    private static String converting(String sql, List<Column> columns) {
+        return pairs(index -> new Expr.Positional(index + 1), columns).stream()
+                .map(SqlPrinter::print)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM (" + sql + ")"));
+    }
+
+    private static List<Expr> pairs(IntFunction<Expr> values, List<Column> columns) {
+        List<Expr> pairs = new ArrayList<>();
+        for (int index = 0; index < columns.size(); index++) {
+            pairs.add(
+                    new Expr.Cast(values.apply(index), columns.get(index).type().toString(), true));
+            // DuckDB is slow over a long VALUES, so it is spared what is known already.
+            pairs.add(
+                    values.apply(index) instanceof Expr.Literal literal
+                            ? Expr.Literal.of(literal.equals(Expr.Literal.NULL))
+                            : Operator.IS_NULL.of(values.apply(index)));
+        }
+        return pairs;
+    }
+
+    private static void requireWidth(int width, List<Column> columns) {
+        if (width != columns.size()) {
+            throw SqlErrors.invalid("INSERT has %d values for %d columns", width, columns.size());
+        }
+    }
+
+    private static ColumnBatch collect(BatchStream pairs, List<Column> columns) {
+        BatchBuilder rows = new BatchBuilder(columns);
+        for (ColumnBatch batch = pairs.next(); batch != null; batch = pairs.next()) {
+            int before = rows.rowCount();
+            for (int index = 0; index < columns.size(); index++) {
+                ColumnVector converted = batch.column(2 * index);
+                requireConverted(converted, batch.column(2 * index + 1), columns.get(index), before);
+                rows.column(index).addRows(converted, 0, batch.rowCount());
+            }
+            if (rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+                throw Problem.of(
+                                ErrorCode.TOO_LARGE,
+                                "An INSERT is one atomic batch of at most %d MiB; insert the rows in parts"
+                                        .formatted(ColumnBatch.MAX_WRITE_BYTES >> 20))
+                        .toException();
+            }
+        }
+        return rows.buildForWrite();
+    }
+
+    private static void requireConverted(ColumnVector converted, ColumnVector wasNull, Column column, int rowsBefore) {
+        for (int row = 0; converted.hasNulls() && row < converted.rowCount(); row++) {
+            if (converted.isNull(row) && !(wasNull.booleanAt(row) && column.nullable())) {
+                throw BatchCheck.invalidValue(
+                        rowsBefore + row,
+                        column,
+                        wasNull.booleanAt(row) ? "it cannot be NULL" : "the value is not a valid " + column.type());
+            }
+        }
+    }
+}

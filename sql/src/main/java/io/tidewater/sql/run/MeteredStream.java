@@ -1,0 +1,56 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.ScanStatistics;
+import io.tidewater.scan.Scans;
+import io.tidewater.scan.engine.BatchStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** A read's rows under the columns that the plan gave it, counted for EXPLAIN ANALYZE. */
+final class MeteredStream implements BatchStream {
+    private final List<ResultColumn> columns;
+    private final BatchStream source;
+    private final AtomicLong rows = new AtomicLong();
+    private final AtomicLong bytes = new AtomicLong();
+
+    MeteredStream(List<ResultColumn> columns, BatchStream source) {
+        this.columns = columns;
+        this.source = source;
+    }
+
+    long rows() {
+        return rows.get();
+    }
+
+    long bytes() {
+        return bytes.get();
+    }
+
+    Optional<ScanStatistics> statistics() {
+        return source instanceof Scans.Result scan ? Optional.of(scan.statistics()) : Optional.empty();
+    }
+
+    @Override
+    public List<ResultColumn> columns() {
+        return columns;
+    }
+
+    @Override
+    public @Nullable ColumnBatch next() {
+        ColumnBatch batch = source.next();
+        if (batch != null) {
+            rows.addAndGet(batch.rowCount());
+            bytes.addAndGet(batch.sizeBytes());
+        }
+        return batch;
+    }
+
+    @Override
+    public void close() {
+        source.close();
+    }
+}

@@ -1,0 +1,146 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Conditions.Condition;
+import io.tidewater.sql.plan.Constants;
+import io.tidewater.sql.plan.ViewPlan;
+import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Query;
+import io.tidewater.sql.tree.Relation;
+import io.tidewater.sql.tree.Select;
+import io.tidewater.sql.tree.TypeNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Gives a plan's conditions their values for one statement. A condition whose value is in any doubt is left out. */
+final class Pruning {
+    /** A longer list is worked out only if Java can do so alone. */
+    private static final int MAX_ENGINE_VALUES = 500;
+
+    /** If {@code exact}, the filters pass just the rows that meet the conditions. */
+    record Result(List<ColumnFilter> filters, boolean exact) {}
+
+    private final Engine engine;
+    private final Arguments arguments;
+    private final Deadline deadline;
+
+    Pruning(Engine engine, Arguments arguments, Deadline deadline) {
+        this.engine = engine;
+        this.arguments = arguments;
+        this.deadline = deadline;
+    }
+
+    Result filters(List<Condition> conditions) {
+        List<ColumnFilter> filters = new ArrayList<>();
+        boolean exact = true;
+        for (Condition condition : conditions) {
+            ColumnType type = condition.column().type();
+            List<Object> values =
+                    inJava(condition).or(() -> inEngine(condition)).orElse(List.of());
+            boolean isExact = !values.isEmpty() && values.stream().noneMatch(value -> Constants.isRounded(value, type));
+            if (!values.isEmpty()) {
+                List<Object> bounds = values.stream()
+                        .map(value -> Constants.asFilterValue(value, type).orElseThrow())
+                        .toList();
+                isExact &= !bounds.contains(Long.MAX_VALUE) && !bounds.contains(Long.MIN_VALUE);
+                filters.add(filter(condition, bounds, isExact ? 1 : 0));
+            }
+            exact &= isExact;
+        }
+        return new Result(filters, exact);
+    }
+
+    /** A strict bound moves inward by {@code step}. */
+    private static ColumnFilter filter(Condition condition, List<Object> values, int step) {
+        int fieldId = condition.column().fieldId();
+        Object first = values.getFirst();
+        return switch (condition.kind()) {
+            case AT_LEAST -> new ColumnFilter(fieldId, first, null, List.of());
+            case ABOVE -> new ColumnFilter(fieldId, (Long) first + step, null, List.of());
+            case AT_MOST -> new ColumnFilter(fieldId, null, first, List.of());
+            case BELOW -> new ColumnFilter(fieldId, null, (Long) first - step, List.of());
+            case BETWEEN -> new ColumnFilter(fieldId, first, values.getLast(), List.of());
+            case ONE_OF -> new ColumnFilter(fieldId, null, null, values);
+        };
+    }
+
+    /** What filters on a view's keys say about its table's rows. */
+    static List<ColumnFilter> rowFilters(ViewPlan view, List<ColumnFilter> keyFilters) {
+        List<ColumnFilter> filters = new ArrayList<>();
+        for (ColumnFilter filter : keyFilters) {
+            int key = filter.fieldId() - Column.FIRST_USER_FIELD_ID;
+            view.plainColumn(key)
+                    .ifPresent(column -> filters.add(
+                            new ColumnFilter(column.fieldId(), filter.lower(), filter.upper(), filter.anyOf())));
+            // No row is earlier than the start of its interval, except that years before 1 round toward zero.
+            if (filter.lower() instanceof Long lower && lower >= 0) {
+                view.truncatedColumn(key)
+                        .ifPresent(column -> filters.add(new ColumnFilter(column.fieldId(), lower, null, List.of())));
+            }
+        }
+        return filters;
+    }
+
+    private Optional<List<Object>> inJava(Condition condition) {
+        return all(
+                condition.values().stream()
+                        .map(value -> Constants.evaluate(value, arguments))
+                        .toList(),
+                condition.column().type());
+    }
+
+    /** A lone string is read as the column's type. One among several values takes the type that they all share. */
+    private Optional<List<Object>> inEngine(Condition condition) {
+        if (condition.values().size() > MAX_ENGINE_VALUES) {
+            return Optional.empty();
+        }
+        ColumnType type = condition.column().type();
+        List<Item> items = new ArrayList<>();
+        for (Expr value : condition.values()) {
+            items.add(Item.of(value));
+            items.add(Item.of(new Expr.Cast(value, type.toString(), true)));
+        }
+        String sql = arguments.print(Query.of(Select.of(items, new Relation.None(), null)));
+        try (BatchStream result = engine.run(new Statement(sql, arguments.values(), Map.of()), deadline)) {
+            List<Optional<ColumnType>> types = result.columns().stream()
+                    .map(column -> TypeNames.stored(column.sqlType()))
+                    .toList();
+            ColumnBatch row = result.drain().getFirst();
+            List<Optional<Object>> values = new ArrayList<>();
+            for (int index = 0; index < items.size(); index += 2) {
+                int own = index;
+                values.add(types.get(own)
+                        .map(found -> row.column(found.equals(ColumnType.TEXT) && items.size() == 2 ? 1 : own)
+                                .valueAt(0)));
+            }
+            return all(values, type);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+            // The query itself will report it, if it ever needs the value.
+            return Optional.empty();
+        }
+    }
+
+    private static Optional<List<Object>> all(List<Optional<Object>> values, ColumnType type) {
+        return values.stream()
+                        .allMatch(value -> value.flatMap(found -> Constants.asFilterValue(found, type))
+                                .isPresent())
+                ? Optional.of(values.stream().map(Optional::orElseThrow).toList())
+                : Optional.empty();
+    }
+}

@@ -1,0 +1,201 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.TableDefinition;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** This node's running and recent statements, which every node can list and cancel. Any thread may call. */
+final class QueryLog implements AutoCloseable {
+    private static final int RECENT_QUERIES = 200;
+    private static final int MAX_SQL_CHARS = 1_000;
+    private static final long PEER_TIMEOUT_MILLIS = 2_000;
+
+    record Summary(
+            String id,
+            String state,
+            String sql,
+            List<String> tables,
+            List<Long> tableIds,
+            long startedMillis,
+            long elapsedMicros,
+            long rows,
+            @Nullable String error) {}
+
+    record Summaries(String nodeId, List<Summary> queries) {}
+
+    /** Asks for a node's statements. It also ends the one with this ID, if any. */
+    record Inquiry(String cancelId) {}
+
+    private static final Method<Inquiry, Summaries> INQUIRE =
+            Method.of(500, "queries", Method.Lane.BULK, Inquiry.class, Summaries.class);
+
+    private final NodeContext node;
+    private final Cluster cluster;
+    private final Map<String, RunningQuery> running = new ConcurrentHashMap<>();
+    private final Deque<Summary> recent = new ArrayDeque<>();
+    private final AtomicLong lastNumber = new AtomicLong();
+    private final LongAdder statements;
+    private final LongAdder failures;
+
+    /** Ending a statement waits for DuckDB to let go of its inputs, so no network thread may do it. */
+    private final ScheduledExecutorService reaper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("query-reaper").daemon().factory());
+
+    QueryLog(NodeContext node, Cluster cluster) {
+        this.node = node;
+        this.cluster = cluster;
+        statements = node.metrics().counter("queries_total", "SQL statements that this node has coordinated");
+        failures = node.metrics().counter("query_failures_total", "SQL statements that failed or were cancelled");
+        node.metrics().gauge("queries_running", "SQL statements that have begun and not ended", running::size);
+        node.peers().serve(INQUIRE, (inquiry, _) -> CompletableFuture.supplyAsync(() -> answer(inquiry), reaper));
+        reaper.scheduleWithFixedDelay(this::endAbandoned, 1, 1, TimeUnit.SECONDS);
+    }
+
+    RunningQuery begin(QueryRequest request, Access access) {
+        String id = "%s:%s-%d"
+                .formatted(node.nodeId(), Long.toHexString(node.runId() & 0xFFFF), lastNumber.incrementAndGet());
+        RunningQuery query = new RunningQuery(id, request, access, Instant.now());
+        statements.increment();
+        running.put(id, query);
+        return query.hold(query, this::ended);
+    }
+
+    void cancel(String queryId, RunningQuery by) {
+        by.access().require(Access.Right.ADMIN, "");
+        String nodeId = queryId.substring(0, Math.max(0, queryId.lastIndexOf(':')));
+        if (!cluster.state().members().containsKey(nodeId)
+                || by.await(inquire(nodeId, queryId)).queries().stream()
+                        .noneMatch(query -> query.id().equals(queryId))) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "No running or recent query has the ID " + queryId);
+        }
+    }
+
+    SystemTable table() {
+        return new ComputedTable(
+                "queries",
+                "query_id TEXT, node_id TEXT, state TEXT, sql TEXT, tables TEXT[], started_at TIMESTAMPTZ,"
+                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT",
+                this::rows);
+    }
+
+    @Override
+    public void close() {
+        reaper.shutdownNow();
+        running.values()
+                .forEach(query -> query.end(new TidewaterException(ErrorCode.UNAVAILABLE, "This node is stopping")));
+    }
+
+    /** Nodes that do not answer are left out. */
+    private Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
+        List<CompletableFuture<Summaries>> answers = cluster.state().members().values().stream()
+                .filter(member -> member.state().isRunning())
+                .map(member -> inquire(member.id(), "").exceptionally(_ -> new Summaries(member.id(), List.of())))
+                .toList();
+        return answers.stream()
+                .map(deadline::await)
+                .flatMap(answer -> answer.queries().stream()
+                        .filter(query -> maySee(query, access))
+                        .map(query -> Arrays.asList(
+                                query.id(),
+                                answer.nodeId(),
+                                query.state(),
+                                query.sql(),
+                                query.tables(),
+                                Instant.ofEpochMilli(query.startedMillis()),
+                                query.elapsedMicros() / 1e3,
+                                query.rows(),
+                                query.error())));
+    }
+
+    /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
+    private boolean maySee(Summary query, Access access) {
+        return access.allows(Access.Right.ADMIN, "")
+                || (!query.tables().isEmpty()
+                        && query.tableIds().stream()
+                                .map(cluster.state().tables()::get)
+                                .allMatch(table ->
+                                        table != null && access.allows(Access.Right.READ, table.definition())));
+    }
+
+    private CompletableFuture<Summaries> inquire(String nodeId, String cancelId) {
+        return node.peers().call(nodeId, INQUIRE, new Inquiry(cancelId), PEER_TIMEOUT_MILLIS);
+    }
+
+    private Summaries answer(Inquiry inquiry) {
+        RunningQuery doomed = running.get(inquiry.cancelId());
+        if (doomed != null) {
+            doomed.end(RunningQuery.cancelled());
+        }
+        synchronized (recent) {
+            List<Summary> all = new ArrayList<>(recent);
+            running.values().forEach(query -> all.add(summarize(query)));
+            return new Summaries(node.nodeId(), all);
+        }
+    }
+
+    private void ended(RunningQuery query) {
+        if (query.failure() != null) {
+            failures.increment();
+        }
+        synchronized (recent) {
+            running.remove(query.id());
+            recent.add(summarize(query));
+            if (recent.size() > RECENT_QUERIES) {
+                recent.remove();
+            }
+        }
+    }
+
+    /** A caller that stops reading without closing must not keep its place for ever. */
+    private void endAbandoned() {
+        for (RunningQuery query : running.values()) {
+            if (query.elapsedMicros() / 1_000 > query.request().timeoutMillis() + 2 * RunningQuery.GRACE_MILLIS) {
+                query.end(new TidewaterException(ErrorCode.TIMEOUT, "The query's result was not read in time"));
+            }
+        }
+    }
+
+    private static Summary summarize(RunningQuery query) {
+        TidewaterException failure = query.failure();
+        return new Summary(
+                query.id(),
+                query.state().name().toLowerCase(Locale.ROOT),
+                shorten(query.sql()),
+                query.tables().stream().map(TableDefinition::name).distinct().toList(),
+                query.tables().stream().map(TableDefinition::id).toList(),
+                query.startedAt().toEpochMilli(),
+                query.elapsedMicros(),
+                query.rows(),
+                failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()));
+    }
+
+    private static String shorten(String text) {
+        return text.length() <= MAX_SQL_CHARS
+                ? text
+                : text.substring(0, text.offsetByCodePoints(MAX_SQL_CHARS, -1)) + "...";
+    }
+}

@@ -1,0 +1,160 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One statement from its arrival to its end, with all that it holds. One thread runs it, and any may end it. */
+final class RunningQuery {
+    static final long GRACE_MILLIS = 1_000;
+
+    enum State {
+        PLANNING,
+        QUEUED,
+        RUNNING,
+        FINISHED,
+        FAILED
+    }
+
+    private final String id;
+    private final QueryRequest request;
+    private final Access access;
+    private final Deadline deadline;
+    private final Instant startedAt;
+    private final long startedNanos = System.nanoTime();
+    private final AtomicLong rows = new AtomicLong();
+    private final Deque<Runnable> releases = new ArrayDeque<>();
+
+    private volatile State state = State.PLANNING;
+    private volatile List<TableDefinition> tables = List.of();
+    private volatile @Nullable TidewaterException failure;
+
+    RunningQuery(String id, QueryRequest request, Access access, Instant startedAt) {
+        this.id = id;
+        this.request = request;
+        this.access = access;
+        this.deadline = Deadline.afterMillis(request.timeoutMillis());
+        this.startedAt = startedAt;
+    }
+
+    static TidewaterException cancelled() {
+        return new TidewaterException(ErrorCode.INVALID_REQUEST, "The query was cancelled");
+    }
+
+    String id() {
+        return id;
+    }
+
+    QueryRequest request() {
+        return request;
+    }
+
+    String sql() {
+        return request.sql();
+    }
+
+    Access access() {
+        return access;
+    }
+
+    Deadline deadline() {
+        return deadline;
+    }
+
+    Instant startedAt() {
+        return startedAt;
+    }
+
+    long elapsedMicros() {
+        return (System.nanoTime() - startedNanos) / 1_000;
+    }
+
+    State state() {
+        return state;
+    }
+
+    List<TableDefinition> tables() {
+        return tables;
+    }
+
+    long rows() {
+        return rows.get();
+    }
+
+    @Nullable
+    TidewaterException failure() {
+        return failure;
+    }
+
+    synchronized void addTables(List<TableDefinition> more) {
+        tables = Stream.concat(tables.stream(), more.stream()).distinct().toList();
+    }
+
+    void addRows(long count) {
+        rows.addAndGet(count);
+    }
+
+    synchronized void advance(State next) {
+        state = hasEnded() ? state : next;
+    }
+
+    /** Releases something when the statement ends, the newest first. If it has been ended, this does so now, and fails. */
+    <T> T hold(T resource, Consumer<T> release) {
+        synchronized (this) {
+            if (!hasEnded()) {
+                releases.push(() -> release.accept(resource));
+                return resource;
+            }
+        }
+        release.accept(resource);
+        throw reasonOr(cancelled());
+    }
+
+    /** Waits for work that has the statement's deadline, and a moment longer, since its own error says more. */
+    <T> T await(CompletableFuture<T> future) {
+        return Deadline.afterMillis(deadline.remainingMillis() + GRACE_MILLIS)
+                .await(hold(future.copy(), wait -> wait.completeExceptionally(reasonOr(cancelled()))));
+    }
+
+    /** Why it was ended, which explains any failure that followed from that. */
+    TidewaterException reasonOr(TidewaterException other) {
+        TidewaterException reason = failure;
+        return reason == null ? other : reason;
+    }
+
+    /** Only the first call counts. */
+    void end(@Nullable TidewaterException reason) {
+        synchronized (this) {
+            if (hasEnded()) {
+                return;
+            }
+            failure = reason == null ? null : blameless(reason);
+            state = reason == null ? State.FINISHED : State.FAILED;
+        }
+        releases.forEach(Runnable::run);
+    }
+
+    /** A statement that named no cut has done nothing to earn CUT_EXPIRED, and would get a newer one if it ran again. */
+    private TidewaterException blameless(TidewaterException reason) {
+        return reason.code() == ErrorCode.CUT_EXPIRED && request.at().isEmpty()
+                ? new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "Retention removed rows while the query ran; run it again", reason)
+                : reason;
+    }
+
+    private boolean hasEnded() {
+        return state == State.FINISHED || state == State.FAILED;
+    }
+}

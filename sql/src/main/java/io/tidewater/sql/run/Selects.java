@@ -1,0 +1,205 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Statement;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.direct.DirectStream;
+import io.tidewater.sql.direct.Steps;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.plan.Plan;
+import io.tidewater.sql.plan.Planner;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Source;
+import io.tidewater.sql.plan.ViewCompiler;
+import io.tidewater.sql.run.Names.Entry;
+import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.statement.CommandParser;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
+
+/** Takes a parsed SELECT through names, cuts, planning and admission, to a stream of rows. Any thread may call. */
+final class Selects {
+    static final Setting<Integer> SMALL_TABLE_ROWS = Setting.count(
+            "query.small_table_rows",
+            100_000,
+            "A table of up to this many rows may be broadcast in a join, and a scan of it counts as a short query");
+
+    private final Engine engine;
+    private final Readers readers;
+    private final Names names;
+    private final ViewCompiler views;
+    private final SystemTables systemTables;
+    private final Planner planner;
+    private final Admission admission;
+    private final long smallRows;
+
+    Selects(
+            NodeContext node,
+            Cluster cluster,
+            Engine engine,
+            Readers readers,
+            Names names,
+            ViewCompiler views,
+            SystemTables systemTables) {
+        this.engine = engine;
+        this.readers = readers;
+        this.names = names;
+        this.views = views;
+        this.systemTables = systemTables;
+        this.planner = new Planner(engine);
+        this.admission = new Admission(node, cluster);
+        this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
+    }
+
+    /** A SELECT with its cuts and its plan, which has read nothing yet. */
+    final class Planned {
+        private final ParsedSelect statement;
+        private final RunningQuery query;
+        private final Arguments arguments;
+        private final Snapshot snapshot;
+        private final Map<String, Source> sources;
+        private final Inputs inputs;
+        private Plan plan;
+
+        private Planned(ParsedSelect statement, RunningQuery query) {
+            this.statement = statement;
+            this.query = query;
+            Deadline deadline = query.deadline();
+            arguments = new Arguments(query.request().params(), statement.parameterCount(), query.startedAt());
+            Map<String, Entry> entries = lookUp(statement, query.access(), deadline);
+            List<TableDefinition> tables =
+                    entries.values().stream().map(Entry::table).toList();
+            query.addTables(tables);
+            snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
+            sources = sources(
+                    statement, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
+            inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
+            plan = planner.plan(
+                    statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
+        }
+
+        Plan plan() {
+            return plan;
+        }
+
+        Snapshot snapshot() {
+            return snapshot;
+        }
+
+        Inputs inputs() {
+            return inputs;
+        }
+
+        boolean isLong() {
+            return plan.reads().stream()
+                    .anyMatch(read -> read instanceof Read.Scan scan
+                            && !scan.isNarrow()
+                            && !snapshot.isSmall(scan.table().id()));
+        }
+
+        /** The plan's steps, if they can stand for its SQL with these parameters. */
+        Optional<Steps> steps() {
+            return Optional.ofNullable(plan.steps()).flatMap(steps -> Steps.of(steps, arguments, inputs::exactFilters));
+        }
+
+        /** Waits for the query's turn and starts it. */
+        BatchStream start() {
+            prepare();
+            Steps steps = steps().orElse(null);
+            if (steps == null) {
+                return run(plan.sql(), inputs.of(plan, statement.hasJoins()));
+            }
+            Read read = plan.reads().getFirst();
+            return new DirectStream(
+                    plan.columns(),
+                    steps,
+                    inputs.opener(read).get(),
+                    rows -> run(plan.sql(), Map.of(read.input(), new Input.Stream(rows))));
+        }
+
+        /** Like {@link #start}, but {@code enclose} may put the coordinator's SQL inside more. */
+        BatchStream startWithin(UnaryOperator<String> enclose) {
+            prepare();
+            return run(enclose.apply(plan.sql()), inputs.of(plan, statement.hasJoins()));
+        }
+
+        private void prepare() {
+            admission.admit(query, isLong());
+            snapshot.renewIfOld();
+            if (!inputs.collectBroadcast(plan)) {
+                plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
+            }
+        }
+
+        private BatchStream run(String sql, Map<String, Input> named) {
+            return query.hold(
+                    engine.run(new Statement(sql, arguments.values(), named), query.deadline()), BatchStream::close);
+        }
+    }
+
+    ParsedSelect parse(String sql, int start, Deadline deadline) {
+        return planner.parse(sql, start, deadline);
+    }
+
+    Planned plan(ParsedSelect statement, RunningQuery query) {
+        return new Planned(statement, query);
+    }
+
+    /** Under the tables' current schemas. */
+    Engine.Description describe(ParsedSelect statement, Access access, Deadline deadline) {
+        Map<String, Entry> entries = lookUp(statement, access, deadline);
+        return planner.describe(
+                statement, sources(statement, entries, table -> table.schema().version(), deadline), deadline);
+    }
+
+    private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {
+        Map<String, Entry> entries = new LinkedHashMap<>();
+        statement.references().forEach((reference, path) -> {
+            if (!SystemTables.isNamedBy(path)) {
+                entries.put(
+                        reference, names.require(CommandParser.tableName(path), access, Access.Right.READ, deadline));
+            }
+        });
+        return entries;
+    }
+
+    private Map<String, Source> sources(
+            ParsedSelect statement,
+            Map<String, Entry> entries,
+            ToIntFunction<TableDefinition> schemaVersion,
+            Deadline deadline) {
+        Map<String, Source> sources = new HashMap<>();
+        statement.references().forEach((reference, path) -> {
+            Entry entry = entries.get(reference);
+            if (entry == null) {
+                sources.put(reference, systemTables.source(path.getLast()));
+            } else if (entry.kind() == ObjectKind.VIEW) {
+                sources.put(
+                        reference,
+                        new Source.View(
+                                entry.table(), entry.view(), views.compile(entry.table(), entry.view(), deadline)));
+            } else {
+                int version =
+                        schemaVersion.applyAsInt(entry.require(ObjectKind.TABLE).table());
+                TableDefinition table = names.withSchema(entry.table(), version, deadline);
+                sources.put(
+                        reference, new Source.Table(table, table.schema(version).columns()));
+            }
+        });
+        return sources;
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.sql.QueryResult;
+import org.jspecify.annotations.Nullable;
+
+/** A statement's rows. Reaching their end, failing and closing all end the statement. */
+final class StatementResult implements QueryResult {
+    private final String command;
+    private final QueryPage.Head head;
+    private final BatchStream rows;
+    private final RunningQuery query;
+
+    StatementResult(String command, QueryPage.Head head, BatchStream rows, RunningQuery query) {
+        this.command = command;
+        this.head = head;
+        this.rows = rows;
+        this.query = query;
+    }
+
+    @Override
+    public QueryPage.Head head() {
+        return head;
+    }
+
+    @Override
+    public String command() {
+        return command;
+    }
+
+    @Override
+    public @Nullable ColumnBatch next() {
+        if (query.state() == RunningQuery.State.FINISHED) {
+            return null;
+        }
+        try {
+            ColumnBatch batch = rows.next();
+            if (batch == null) {
+                query.end(null);
+            } else {
+                query.addRows(batch.rowCount());
+            }
+            return batch;
+        } catch (RuntimeException e) {
+            query.end(Carets.relocate(TidewaterException.from(e), query.sql()));
+            throw query.reasonOr(TidewaterException.from(e));
+        }
+    }
+
+    @Override
+    public void close() {
+        if (query.state() != RunningQuery.State.FINISHED) {
+            query.end(RunningQuery.cancelled());
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.TableVersion;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.stream.Stream;
+
+/** Estimates how many rows a table has. The figure guides plans and admission, and never decides an answer. */
+final class TableSizes {
+    static final long HUGE = Long.MAX_VALUE;
+
+    private static final int MAX_FILES = 256;
+    private static final long PATIENCE_MILLIS = 500;
+
+    private final Catalog catalog;
+
+    TableSizes(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /** {@link #HUGE} if it has many files, or if the store does not say quickly. */
+    long estimateRows(Cut cut, Deadline deadline) {
+        Deadline soon = deadline.atMostMillis(PATIENCE_MILLIS);
+        var pinned = catalog.pin(cut.tableId(), soon);
+        try {
+            TableVersion version = soon.await(pinned);
+            try (Stream<DataFile> files = version.files(List.of(), null, soon)) {
+                LongSummaryStatistics rows =
+                        files.limit(MAX_FILES).mapToLong(DataFile::rowCount).summaryStatistics();
+                return rows.getCount() == MAX_FILES ? HUGE : rows.getSum() + hotRows(version.boundary(), cut);
+            }
+        } catch (TidewaterException e) {
+            if (!e.code().isTransient()) {
+                throw e;
+            }
+            return HUGE;
+        } finally {
+            pinned.thenAccept(TableVersion::close);
+        }
+    }
+
+    /** Rows of an epoch that has ended since the boundary are not counted. */
+    private static long hotRows(long[] boundary, Cut cut) {
+        long rows = 0;
+        for (int partition = 0; partition < boundary.length; partition++) {
+            long position = cut.position(partition);
+            rows += Math.clamp(position - boundary[partition], 0, Position.index(position));
+        }
+        return rows;
+    }
+}

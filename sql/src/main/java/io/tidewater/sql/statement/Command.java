@@ -1,0 +1,107 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One statement. {@code start} is the index in its text at which its SELECT or VALUES begins. */
+public sealed interface Command {
+    record Select(int start) implements Command {}
+
+    record Explain(boolean analyze, int start) implements Command {}
+
+    /** No columns means all of the table's, in order. */
+    record Insert(String table, List<String> columns, int start) implements Command {}
+
+    record ShowTables() implements Command {}
+
+    record DescribeTable(List<String> path) implements Command {}
+
+    record DescribeSelect(int start) implements Command {}
+
+    record CancelQuery(String queryId) implements Command {}
+
+    /** A statement that changes the catalog. */
+    sealed interface Definition extends Command {
+        /** As PostgreSQL would tag it. */
+        String tag();
+    }
+
+    /** The columns' field IDs are already given. */
+    record CreateTable(
+            String name,
+            boolean ifNotExists,
+            List<Column> columns,
+            int partitions,
+            @Nullable String time,
+            @Nullable String key,
+            long retentionMillis)
+            implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE TABLE";
+        }
+    }
+
+    record CreateView(String name, boolean ifNotExists, int start) implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE MATERIALIZED VIEW";
+        }
+    }
+
+    record CreateIndex(String name, boolean ifNotExists, String table, String column) implements Definition {
+        @Override
+        public String tag() {
+            return "CREATE INDEX";
+        }
+    }
+
+    record AlterTable(String name, boolean ifExists, Change change) implements Definition {
+        @Override
+        public String tag() {
+            return "ALTER TABLE";
+        }
+    }
+
+    /** With {@code restrict}, a table that has views or indexes stays. */
+    record Drop(ObjectKind kind, String name, boolean ifExists, boolean restrict) implements Definition {
+        @Override
+        public String tag() {
+            return kind == ObjectKind.INDEX ? "DROP INDEX" : "DROP " + kind.words();
+        }
+    }
+
+    /** What a name in the catalog can be. */
+    enum ObjectKind {
+        TABLE("TABLE"),
+        VIEW("MATERIALIZED VIEW"),
+        INDEX("SEARCH INDEX");
+
+        private final String words;
+
+        ObjectKind(String words) {
+            this.words = words;
+        }
+
+        public String words() {
+            return words;
+        }
+    }
+
+    /** What ALTER TABLE does. */
+    sealed interface Change {}
+
+    record AddColumn(String name, ColumnType type, boolean ifNotExists) implements Change {}
+
+    record DropColumn(String name, boolean ifExists) implements Change {}
+
+    record RenameColumn(String name, String newName) implements Change {}
+
+    record WidenColumn(String name, ColumnType type) implements Change {}
+
+    record RenameTable(String newName) implements Change {}
+
+    record SetRetention(long millis) implements Change {}
+}

@@ -1,0 +1,288 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.statement.Command.ObjectKind;
+import io.tidewater.sql.statement.Tokens.Token;
+import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.TypeNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Reads every statement up to where a SELECT begins, which is left to DuckDB's parser. */
+public final class CommandParser {
+    private static final Set<String> QUERY_WORDS =
+            Set.of("SELECT", "WITH", "FROM", "VALUES", "TABLE", "PIVOT", "UNPIVOT");
+    private static final Set<String> CONSTRAINT_WORDS =
+            Set.of("PRIMARY", "UNIQUE", "FOREIGN", "CHECK", "CONSTRAINT", "DEFAULT", "REFERENCES");
+
+    /** The names that other systems give to the one schema in which all tables live. */
+    private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
+
+    private final Tokens tokens;
+
+    private CommandParser(String sql) {
+        tokens = new Tokens(sql);
+    }
+
+    public static Command parse(String sql) {
+        if (sql.indexOf('\0') >= 0) {
+            throw SqlErrors.at(sql.replace('\0', '?'), sql.indexOf('\0'), "SQL text cannot hold a NUL character");
+        }
+        CaseCopies.check(sql);
+        return new CommandParser(sql).command();
+    }
+
+    /** The table's own name, in a path that may start with a schema. */
+    public static String tableName(List<String> path) {
+        if (path.size() > 2
+                || (path.size() == 2 && !SCHEMAS.contains(path.getFirst().toLowerCase(Locale.ROOT)))) {
+            throw SqlErrors.invalid(
+                    "%s is not a table: there are only your own, and the read-only ones of the schema system",
+                    String.join(".", path));
+        }
+        return path.getLast();
+    }
+
+    private Command command() {
+        if (isAtQuery()) {
+            return new Command.Select(0);
+        }
+        String keyword = tokens.keyword();
+        Token first = tokens.take();
+        return switch (keyword) {
+            case "EXPLAIN" -> {
+                boolean analyze = tokens.accept("ANALYZE") || tokens.accept("ANALYSE") || tokens.accept("( ANALYZE )");
+                yield new Command.Explain(analyze, queryStart());
+            }
+            case "INSERT" -> insert();
+            case "CREATE" -> create();
+            case "ALTER" -> ended(alter());
+            case "DROP" -> ended(drop());
+            case "SHOW" -> {
+                tokens.expect("TABLES");
+                yield ended(new Command.ShowTables());
+            }
+            case "DESCRIBE", "DESC" -> {
+                tokens.accept("TABLE");
+                yield isAtQuery() ? new Command.DescribeSelect(queryStart()) : ended(new Command.DescribeTable(path()));
+            }
+            case "CANCEL" -> {
+                tokens.expect("QUERY");
+                if (tokens.peek().kind() != Tokens.Kind.STRING) {
+                    throw tokens.expected("a query_id from system.queries, in single quotes");
+                }
+                yield ended(new Command.CancelQuery(tokens.take().text()));
+            }
+            case "UPDATE", "DELETE", "MERGE", "TRUNCATE" ->
+                throw tokens.errorAt(
+                        first,
+                        keyword + " is not supported: rows are only ever appended. Insert a correcting row, or let"
+                                + " retention remove old ones");
+            default ->
+                throw tokens.errorAt(
+                        first,
+                        "A statement starts with SELECT, INSERT, CREATE, ALTER, DROP, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+        };
+    }
+
+    private Command insert() {
+        tokens.expect("INTO");
+        String table = tableName(path());
+        boolean listsColumns = tokens.isAt("(")
+                && !tokens.isAt("( (")
+                && QUERY_WORDS.stream().noneMatch(word -> tokens.isAt("( " + word));
+        List<String> columns = listsColumns ? list(() -> tokens.name("a column's name")) : List.of();
+        return new Command.Insert(table, columns, queryStart());
+    }
+
+    private Command create() {
+        if (tokens.accept("TABLE")) {
+            return ended(createTable());
+        }
+        if (tokens.accept("MATERIALIZED VIEW")) {
+            boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+            String name = tableName(path());
+            tokens.expect("AS");
+            return new Command.CreateView(name, ifNotExists, queryStart());
+        }
+        if (!tokens.accept("SEARCH INDEX")) {
+            throw tokens.expected("TABLE, MATERIALIZED VIEW or SEARCH INDEX");
+        }
+        boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+        String name = tableName(path());
+        tokens.expect("ON");
+        String table = tableName(path());
+        tokens.expect("(");
+        String column = tokens.name("a column's name");
+        tokens.expect(")");
+        return ended(new Command.CreateIndex(name, ifNotExists, table, column));
+    }
+
+    private Command createTable() {
+        boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+        String name = tableName(path());
+        List<Column> columns = new ArrayList<>();
+        list(() -> columns.add(column(Column.FIRST_USER_FIELD_ID + columns.size())));
+        TableOptions options = new TableOptions(tokens);
+        if (tokens.accept("WITH")) {
+            list(options::read);
+        }
+        return options.create(name, ifNotExists, List.copyOf(columns));
+    }
+
+    private Column column(int fieldId) {
+        refuseConstraint();
+        String name = tokens.name("a column's name");
+        ColumnType type = type();
+        boolean nullable = !tokens.accept("NOT NULL");
+        if (nullable) {
+            tokens.accept("NULL");
+        }
+        refuseConstraint();
+        return new Column(fieldId, name, type, nullable);
+    }
+
+    private void refuseConstraint() {
+        if (CONSTRAINT_WORDS.contains(tokens.keyword())) {
+            throw tokens.errorAt(
+                    tokens.peek(),
+                    "The only constraint is NOT NULL, and there are no defaults. For lookups, use WITH (key = 'column')");
+        }
+    }
+
+    private ColumnType type() {
+        Token first = tokens.peek();
+        String name = tokens.name("a type");
+        if (!tokens.accept("PRECISION")) {
+            name = tokens.accept("VARYING") || name.equalsIgnoreCase("character") ? "text" : name;
+        }
+        List<String> sizes = tokens.isAt("(") ? list(() -> tokens.take().text()) : List.of();
+        if (tokens.accept("WITH TIME ZONE")) {
+            name += " with time zone";
+        } else if (tokens.accept("WITHOUT TIME ZONE")) {
+            name += " without time zone";
+        }
+        // Text has no length limit, and timestamps always have microseconds.
+        boolean sized = !sizes.isEmpty()
+                && TypeNames.stored(name)
+                        .filter(type -> type.equals(ColumnType.TEXT)
+                                || type.equals(ColumnType.TIMESTAMP)
+                                || type.equals(ColumnType.TIMESTAMPTZ))
+                        .isEmpty();
+        return TypeNames.stored(sized ? name + "(" + String.join(",", sizes) + ")" : name)
+                .orElseThrow(() -> tokens.errorAt(
+                        first,
+                        "A column's type must be BOOLEAN, INTEGER, BIGINT, REAL, DOUBLE, DECIMAL (up to 38 digits), DATE,"
+                                + " TIMESTAMP, TIMESTAMPTZ, TEXT, BLOB or UUID"));
+    }
+
+    private Command alter() {
+        tokens.expect("TABLE");
+        boolean ifExists = tokens.accept("IF EXISTS");
+        return new Command.AlterTable(tableName(path()), ifExists, change());
+    }
+
+    private Command.Change change() {
+        if (tokens.accept("RENAME TO")) {
+            return new Command.RenameTable(tableName(path()));
+        }
+        if (tokens.accept("RESET ( retention )")) {
+            return new Command.SetRetention(0);
+        }
+        if (tokens.accept("SET (")) {
+            if (!tokens.accept("retention =")) {
+                throw tokens.expected("retention = '...', the only option that can change");
+            }
+            long millis = TableOptions.retentionMillis(tokens);
+            tokens.expect(")");
+            return new Command.SetRetention(millis);
+        }
+        String action = tokens.keyword();
+        if (!Set.of("ADD", "DROP", "RENAME", "ALTER").contains(action)) {
+            throw tokens.expected("ADD, DROP, RENAME, ALTER, SET or RESET");
+        }
+        tokens.take();
+        tokens.accept("COLUMN");
+        return columnChange(action);
+    }
+
+    private Command.Change columnChange(String action) {
+        if (action.equals("ADD")) {
+            boolean ifNotExists = tokens.accept("IF NOT EXISTS");
+            Column column = column(0);
+            if (!column.nullable()) {
+                throw SqlErrors.invalid("An added column cannot be NOT NULL, since earlier rows have no value for it");
+            }
+            return new Command.AddColumn(column.name(), column.type(), ifNotExists);
+        }
+        boolean ifExists = action.equals("DROP") && tokens.accept("IF EXISTS");
+        String name = tokens.name("a column's name");
+        if (action.equals("DROP")) {
+            return new Command.DropColumn(name, ifExists);
+        }
+        if (action.equals("RENAME")) {
+            tokens.expect("TO");
+            return new Command.RenameColumn(name, tokens.name("the new name"));
+        }
+        tokens.accept("SET DATA");
+        tokens.expect("TYPE");
+        return new Command.WidenColumn(name, type());
+    }
+
+    private Command drop() {
+        ObjectKind kind;
+        if (tokens.accept("TABLE")) {
+            kind = ObjectKind.TABLE;
+        } else if (tokens.accept("MATERIALIZED VIEW") || tokens.accept("VIEW")) {
+            kind = ObjectKind.VIEW;
+        } else if (tokens.accept("SEARCH INDEX") || tokens.accept("INDEX")) {
+            kind = ObjectKind.INDEX;
+        } else {
+            throw tokens.expected("TABLE, MATERIALIZED VIEW or SEARCH INDEX");
+        }
+        boolean ifExists = tokens.accept("IF EXISTS");
+        String name = tableName(path());
+        return new Command.Drop(kind, name, ifExists, !tokens.accept("CASCADE") && tokens.accept("RESTRICT"));
+    }
+
+    private List<String> path() {
+        List<String> path = new ArrayList<>();
+        do {
+            path.add(tokens.name("a name"));
+        } while (tokens.accept("."));
+        return path;
+    }
+
+    /** Items in parentheses, with commas between them and perhaps after the last. */
+    private <T> List<T> list(Supplier<T> item) {
+        tokens.expect("(");
+        List<T> items = new ArrayList<>();
+        do {
+            items.add(item.get());
+        } while (tokens.accept(",") && !tokens.isAt(")"));
+        if (!tokens.accept(")")) {
+            throw tokens.expected("a comma or a closing parenthesis");
+        }
+        return items;
+    }
+
+    private boolean isAtQuery() {
+        return QUERY_WORDS.contains(tokens.keyword()) || tokens.isAt("(");
+    }
+
+    private int queryStart() {
+        if (!isAtQuery()) {
+            throw tokens.expected("SELECT or VALUES");
+        }
+        return tokens.peek().start();
+    }
+
+    private Command ended(Command command) {
+        tokens.expectEnd();
+        return command;
+    }
+}

@@ -1,0 +1,268 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.Confinement;
+import io.tidewater.sql.plan.Spelling;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes and changes table definitions, and refuses changes that would break something. It does no I/O. */
+public final class Definitions {
+    private static final int MAX_COLUMNS = 1_000;
+    private static final int MAX_STAGES = 64;
+
+    /** These names stand in URLs, metrics and Iceberg's catalog. */
+    private static final Pattern OBJECT_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
+
+    private static final Pattern COLUMN_NAME = Pattern.compile("\\P{Cc}{1,128}");
+    private static final Set<ColumnType> TIME_TYPES =
+            Set.of(ColumnType.TIMESTAMP, ColumnType.TIMESTAMPTZ, ColumnType.DATE);
+    private static final Set<ColumnType> INEXACT_TYPES = Set.of(ColumnType.REAL, ColumnType.DOUBLE);
+
+    private Definitions() {}
+
+    public static TableDefinition create(Command.CreateTable command, long id) {
+        Schema schema = schema(1, command.columns(), command.columns().getLast().fieldId());
+        Column time = command.time() == null ? null : column(schema, command.time());
+        Column key = command.key() == null ? null : column(schema, command.key());
+        require(
+                time == null || TIME_TYPES.contains(time.type()),
+                "The time column must be a TIMESTAMP, TIMESTAMPTZ or DATE");
+        require(key == null || !INEXACT_TYPES.contains(key.type()), "The key cannot be a REAL or DOUBLE column");
+        requireTime(fieldId(time), command.retentionMillis());
+        return new TableDefinition(
+                id,
+                objectName(command.name()),
+                1,
+                command.partitions(),
+                List.of(schema),
+                fieldId(time),
+                fieldId(key),
+                command.retentionMillis(),
+                List.of(),
+                List.of());
+    }
+
+    /**
+     * The next revision, or the same one if there is nothing to do.
+     *
+     * @param columnsOfView what a view reads of the table
+     */
+    public static TableDefinition alter(
+            TableDefinition table, Command.Change change, Function<ViewDefinition, List<Column>> columnsOfView) {
+        Schema schema = table.schema();
+        return switch (change) {
+            case Command.RenameTable(String name) ->
+                revise(table, objectName(name), table.schemas(), table.retentionMillis());
+            case Command.SetRetention(long millis) -> {
+                requireTime(table.timeFieldId(), millis);
+                yield revise(table, table.name(), table.schemas(), millis);
+            }
+            case Command.AddColumn add
+            when add.ifNotExists() && schema.find(add.name()).isPresent() -> table;
+            case Command.AddColumn add ->
+                withColumns(
+                        table,
+                        plus(schema.columns(), new Column(schema.lastFieldId() + 1, add.name(), add.type(), true)));
+            case Command.DropColumn drop
+            when drop.ifExists() && schema.find(drop.name()).isEmpty() -> table;
+            case Command.DropColumn drop -> dropColumn(table, column(schema, drop.name()), columnsOfView);
+            case Command.RenameColumn(String name, String newName) -> {
+                Column old = column(schema, name);
+                yield replace(table, new Column(old.fieldId(), newName, old.type(), old.nullable()));
+            }
+            case Command.WidenColumn(String name, ColumnType type) ->
+                widen(table, column(schema, name), type, columnsOfView);
+        };
+    }
+
+    public static TableDefinition addView(TableDefinition table, ViewDefinition view) {
+        objectName(view.name());
+        return withStages(table, plus(table.views(), view), table.indexes());
+    }
+
+    public static TableDefinition addIndex(TableDefinition table, Command.CreateIndex command, long id) {
+        Column column = column(table.schema(), command.column());
+        require(column.type().equals(ColumnType.TEXT), "Only a TEXT column can have a search index");
+        require(
+                table.indexes().stream().noneMatch(index -> index.fieldId() == column.fieldId()),
+                "The column %s has a search index already".formatted(column.name()));
+        IndexDefinition index = new IndexDefinition(id, objectName(command.name()), column.fieldId());
+        return withStages(table, table.views(), plus(table.indexes(), index));
+    }
+
+    /** Removes the view or index of this name. */
+    public static TableDefinition dropStage(TableDefinition table, String name) {
+        return withStages(
+                table,
+                table.views().stream()
+                        .filter(view -> !view.name().equalsIgnoreCase(name))
+                        .toList(),
+                table.indexes().stream()
+                        .filter(index -> !index.name().equalsIgnoreCase(name))
+                        .toList());
+    }
+
+    /** Fails with the nearest name if there is no such column. */
+    public static Column column(Schema schema, String name) {
+        return schema.find(name)
+                .orElseThrow(() -> SqlErrors.invalid(
+                        "The table has no column \"%s\"%s",
+                        name,
+                        Spelling.suggestion(
+                                name,
+                                schema.columns().stream().map(Column::name).toList())));
+    }
+
+    private static TableDefinition dropColumn(
+            TableDefinition table, Column column, Function<ViewDefinition, List<Column>> columnsOfView) {
+        requireUnusedByViews(table, column, columnsOfView);
+        for (IndexDefinition index : table.indexes()) {
+            require(
+                    index.fieldId() != column.fieldId(),
+                    "The search index %s is on %s; drop the index first".formatted(index.name(), column.name()));
+        }
+        require(
+                column.fieldId() != table.timeFieldId() && column.fieldId() != table.keyFieldId(),
+                "%s is the table's time or key column, which orders its history".formatted(column.name()));
+        return withColumns(
+                table,
+                table.schema().columns().stream()
+                        .filter(kept -> !kept.equals(column))
+                        .toList());
+    }
+
+    private static TableDefinition widen(
+            TableDefinition table,
+            Column column,
+            ColumnType type,
+            Function<ViewDefinition, List<Column>> columnsOfView) {
+        if (column.type().equals(type)) {
+            return table;
+        }
+        require(
+                column.type().fitsIn(type),
+                ("%s cannot change from %s to %s. A type can only widen: INTEGER to BIGINT, REAL to DOUBLE, or a DECIMAL"
+                                + " to more digits at the same scale")
+                        .formatted(column.name(), column.type(), type));
+        requireUnusedByViews(table, column, columnsOfView);
+        return replace(table, new Column(column.fieldId(), column.name(), type, column.nullable()));
+    }
+
+    private static void requireUnusedByViews(
+            TableDefinition table, Column column, Function<ViewDefinition, List<Column>> columnsOfView) {
+        for (ViewDefinition view : table.views()) {
+            require(
+                    columnsOfView.apply(view).stream().noneMatch(used -> used.fieldId() == column.fieldId()),
+                    "The materialized view %s uses %s; drop the view first".formatted(view.name(), column.name()));
+        }
+    }
+
+    private static TableDefinition replace(TableDefinition table, Column changed) {
+        return withColumns(
+                table,
+                table.schema().columns().stream()
+                        .map(column -> column.fieldId() == changed.fieldId() ? changed : column)
+                        .toList());
+    }
+
+    private static TableDefinition withColumns(TableDefinition table, List<Column> columns) {
+        Schema old = table.schema();
+        int lastFieldId = columns.stream().mapToInt(Column::fieldId).reduce(old.lastFieldId(), Math::max);
+        Schema next = schema(old.version() + 1, columns, lastFieldId);
+        return revise(table, table.name(), plus(table.schemas(), next), table.retentionMillis());
+    }
+
+    private static Schema schema(int version, List<Column> columns, int lastFieldId) {
+        require(
+                !columns.isEmpty() && columns.size() <= MAX_COLUMNS,
+                "A table has from 1 to %d columns".formatted(MAX_COLUMNS));
+        Set<String> names = new HashSet<>();
+        for (Column column : columns) {
+            String name = column.name().toLowerCase(Locale.ROOT);
+            require(
+                    COLUMN_NAME.matcher(name).matches(),
+                    "A column's name has 1 to 128 characters, none a control character");
+            require(
+                    !name.equals(Column.PARTITION.name())
+                            && !name.equals(Column.POSITION.name())
+                            && !Confinement.isClockWord(name),
+                    "The name %s is reserved".formatted(column.name()));
+            require(names.add(name), "The table would have two columns named " + column.name());
+        }
+        return new Schema(version, columns, lastFieldId);
+    }
+
+    private static TableDefinition revise(
+            TableDefinition table, String name, List<Schema> schemas, long retentionMillis) {
+        return new TableDefinition(
+                table.id(),
+                name,
+                table.revision() + 1,
+                table.partitionCount(),
+                schemas,
+                table.timeFieldId(),
+                table.keyFieldId(),
+                retentionMillis,
+                table.views(),
+                table.indexes());
+    }
+
+    private static TableDefinition withStages(
+            TableDefinition table, List<ViewDefinition> views, List<IndexDefinition> indexes) {
+        require(
+                views.size() + indexes.size() <= MAX_STAGES,
+                "A table can have at most %d views and indexes".formatted(MAX_STAGES));
+        return new TableDefinition(
+                table.id(),
+                table.name(),
+                table.revision() + 1,
+                table.partitionCount(),
+                table.schemas(),
+                table.timeFieldId(),
+                table.keyFieldId(),
+                table.retentionMillis(),
+                views,
+                indexes);
+    }
+
+    private static String objectName(String name) {
+        require(
+                OBJECT_NAME.matcher(name).matches(),
+                "The name of a table, view or index has up to 128 ASCII letters, digits and underscores, and does not"
+                        + " start with a digit");
+        return name;
+    }
+
+    private static void requireTime(int timeFieldId, long retentionMillis) {
+        require(
+                retentionMillis == 0 || timeFieldId != TableDefinition.NO_FIELD,
+                "Retention goes by the table's time column, and this table has none");
+    }
+
+    private static int fieldId(@Nullable Column column) {
+        return column == null ? TableDefinition.NO_FIELD : column.fieldId();
+    }
+
+    private static <T> List<T> plus(List<T> list, T last) {
+        return Stream.concat(list.stream(), Stream.of(last)).toList();
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw SqlErrors.invalid("%s", otherwise);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.sql.plan.Constants;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the usual INSERT, whose values are all literals or parameters that fit their columns as they are, without
+ * DuckDB. Anything else, every mistake included, is left to the general path, which converts it or names the error.
+ */
+public final class PlainValues {
+    private static final int MAX_NUMBER_CHARS = 64;
+
+    private final Tokens tokens;
+    private final List<@Nullable Object> parameters;
+    private final BatchBuilder rows;
+    private int lastParameter;
+
+    private PlainValues(String values, List<Column> columns, List<@Nullable Object> parameters) {
+        this.tokens = new Tokens(values);
+        this.parameters = parameters;
+        this.rows = new BatchBuilder(columns);
+    }
+
+    /** {@code values} is the statement from its VALUES on. */
+    public static Optional<ColumnBatch> read(String values, List<Column> columns, List<@Nullable Object> parameters) {
+        PlainValues reader = new PlainValues(values, columns, parameters);
+        try {
+            return reader.readRows() ? Optional.of(reader.rows.buildForWrite()) : Optional.empty();
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean readRows() {
+        if (!tokens.accept("VALUES")) {
+            return false;
+        }
+        do {
+            for (int index = 0; index < rows.columnCount(); index++) {
+                if (!tokens.accept(index == 0 ? "(" : ",") || !readValue(rows.column(index))) {
+                    return false;
+                }
+            }
+            if (!tokens.accept(")") || rows.sizeBytes() > ColumnBatch.MAX_WRITE_BYTES) {
+                return false;
+            }
+        } while (tokens.accept(","));
+        tokens.accept(";");
+        return tokens.peek().kind() == Tokens.Kind.END && lastParameter == parameters.size();
+    }
+
+    private boolean readValue(ColumnBuilder column) {
+        if (tokens.accept("NULL")) {
+            return add(column, null);
+        }
+        if (tokens.isAt("TRUE") || tokens.isAt("FALSE")) {
+            return add(column, Boolean.valueOf(tokens.take().text()));
+        }
+        if (tokens.accept("$")) {
+            int number = tokens.peek().kind() == Tokens.Kind.NUMBER
+                    ? Integer.parseInt(tokens.take().text())
+                    : 0;
+            lastParameter = Math.max(lastParameter, number);
+            return number >= 1 && number <= parameters.size() && add(column, parameters.get(number - 1));
+        }
+        boolean negative = tokens.accept("-");
+        boolean typed = !negative && tokens.accept(column.column().type().toString());
+        Tokens.Token token = tokens.take();
+        if (token.kind() == Tokens.Kind.NUMBER && !typed && token.text().length() <= MAX_NUMBER_CHARS) {
+            String text = (negative ? "-" : "") + token.text();
+            // As in DuckDB, an exponent makes a DOUBLE.
+            if (text.contains("e") || text.contains("E")) {
+                return Double.isFinite(Double.parseDouble(text)) && add(column, Double.valueOf(text));
+            }
+            return add(column, new BigDecimal(text));
+        }
+        tokens.accept(": : " + column.column().type());
+        return token.kind() == Tokens.Kind.STRING && !negative && add(column, token.text());
+    }
+
+    private static boolean add(ColumnBuilder column, @Nullable Object value) {
+        ColumnType type = column.column().type();
+        if (!(value instanceof String) || type.equals(ColumnType.TEXT)) {
+            column.add(value);
+            return value != null || column.column().nullable();
+        }
+        Optional<Object> parsed = Constants.asFilterValue(value, type);
+        parsed.ifPresent(found -> {
+            switch (type.kind()) {
+                case UUID -> column.add(UUID.fromString((String) found));
+                case INTEGER, BIGINT -> column.add(found);
+                case DATE -> column.addInt(Math.toIntExact((Long) found));
+                default -> column.addLong((Long) found);
+            }
+        });
+        return parsed.isPresent();
+    }
+}

@@ -1,0 +1,171 @@
+package io.tidewater.sql.statement;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.sql.tree.SqlErrors;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A cursor over a statement's tokens. It reads no further than it is asked to. */
+public final class Tokens {
+    enum Kind {
+        WORD,
+        QUOTED_NAME,
+        STRING,
+        NUMBER,
+        SYMBOL,
+        END
+    }
+
+    /** {@code text} is without its quotes. */
+    record Token(Kind kind, String text, int start, int end) {}
+
+    private static final Pattern NUMBER = Pattern.compile("\\d++(\\.\\d*+)?([eE][-+]?\\d++)?");
+
+    private final String sql;
+    private final Matcher number;
+    private Token next;
+
+    Tokens(String sql) {
+        this.sql = sql;
+        number = NUMBER.matcher(sql);
+        next = scan(0);
+    }
+
+    /** Where a name or string with this text first stands in a statement, or -1. */
+    public static int indexOf(String sql, String text) {
+        for (Tokens tokens = new Tokens(sql); tokens.next.kind != Kind.END; tokens.take()) {
+            if (tokens.next.kind != Kind.SYMBOL && tokens.next.text.equalsIgnoreCase(text)) {
+                return tokens.next.start;
+            }
+        }
+        return -1;
+    }
+
+    Token peek() {
+        return next;
+    }
+
+    Token take() {
+        Token taken = next;
+        next = scan(taken.end);
+        return taken;
+    }
+
+    /** Whether these keywords or symbols, given with spaces between them, come next. */
+    boolean isAt(String words) {
+        Token before = next;
+        boolean found = accept(words);
+        next = before;
+        return found;
+    }
+
+    /** Takes these keywords or symbols, if they all come next. */
+    boolean accept(String words) {
+        Token before = next;
+        for (String word : words.split(" ", -1)) {
+            if ((next.kind != Kind.WORD && next.kind != Kind.SYMBOL) || !next.text.equalsIgnoreCase(word)) {
+                next = before;
+                return false;
+            }
+            take();
+        }
+        return true;
+    }
+
+    void expect(String words) {
+        if (!accept(words)) {
+            throw expected(words);
+        }
+    }
+
+    void expectEnd() {
+        while (isAt(";")) {
+            take();
+        }
+        if (next.kind != Kind.END) {
+            throw expected("the end of the statement");
+        }
+    }
+
+    String name(String what) {
+        if (next.kind != Kind.WORD && next.kind != Kind.QUOTED_NAME) {
+            throw expected(what);
+        }
+        return take().text;
+    }
+
+    /** The next word in capitals, or empty. */
+    String keyword() {
+        return next.kind == Kind.WORD ? next.text.toUpperCase(Locale.ROOT) : "";
+    }
+
+    TidewaterException expected(String what) {
+        String found = next.kind == Kind.END
+                ? "the end"
+                : '"' + sql.substring(next.start, Math.min(next.end, next.start + 40)) + '"';
+        return errorAt(next, "Expected %s, but found %s".formatted(what, found));
+    }
+
+    TidewaterException errorAt(Token token, String message) {
+        return SqlErrors.at(sql, token.start, message);
+    }
+
+    private Token scan(int from) {
+        int start = skipBlanks(from);
+        if (start == sql.length()) {
+            return new Token(Kind.END, "", start, start);
+        }
+        char first = sql.charAt(start);
+        if (first == '\'' || first == '"') {
+            return quoted(start, first);
+        }
+        if (first >= '0' && first <= '9' && number.region(start, sql.length()).lookingAt()) {
+            return new Token(Kind.NUMBER, number.group(), start, number.end());
+        }
+        int end = start + 1;
+        while (isWordPart(first) && end < sql.length() && isWordPart(sql.charAt(end))) {
+            end++;
+        }
+        Kind kind = isWordPart(first) ? Kind.WORD : Kind.SYMBOL;
+        return new Token(kind, sql.substring(start, end), start, end);
+    }
+
+    /** An open quote is a lone symbol, which whoever reads on will stumble over. */
+    private Token quoted(int start, char quote) {
+        int close = sql.indexOf(quote, start + 1);
+        while (close >= 0 && close + 1 < sql.length() && sql.charAt(close + 1) == quote) {
+            close = sql.indexOf(quote, close + 2);
+        }
+        if (close < 0) {
+            return new Token(Kind.SYMBOL, String.valueOf(quote), start, start + 1);
+        }
+        String text = sql.substring(start + 1, close).replace("" + quote + quote, String.valueOf(quote));
+        return new Token(quote == '"' ? Kind.QUOTED_NAME : Kind.STRING, text, start, close + 1);
+    }
+
+    private int skipBlanks(int from) {
+        int index = from;
+        while (index < sql.length()) {
+            if (Character.isWhitespace(sql.charAt(index))) {
+                index++;
+            } else if (sql.startsWith("--", index)) {
+                index = after("\n", index + 2);
+            } else if (sql.startsWith("/*", index)) {
+                index = after("*/", index + 2);
+            } else {
+                break;
+            }
+        }
+        return index;
+    }
+
+    private int after(String ending, int from) {
+        int index = sql.indexOf(ending, from);
+        return index < 0 ? sql.length() : index + ending.length();
+    }
+
+    private static boolean isWordPart(char c) {
+        return c == '_' || c > 127 || Character.isLetterOrDigit(c);
+    }
+}

@@ -1,0 +1,2 @@
+/** A stand-in S3 server with adjustable faults. */
+package io.tidewater.standin;

@@ -1,2 +1,0 @@
-/** A stand-in S3 server with adjustable faults. */
-package io.tidewater.store;
