@@ -1,3 +1,5 @@
+import decimal
+
 import pandas
 import pyarrow
 import pytest
@@ -98,3 +100,13 @@ def test_a_durable_write_that_times_out_is_never_doubled(cluster, client, table)
             producer.write([{"id": 1}])
 
     assert client.query(f"SELECT count(*) AS n FROM {table} WHERE id = 1").to_dicts() == [{"n": 1}]
+
+
+def test_parameters_keep_their_values(client, table):
+    client.query(f"CREATE TABLE {table} (wh BIGINT, raw BLOB, ts TIMESTAMP)")
+    raw, noon = b"\x00\xffA", pandas.Timestamp("2027-01-05 12:00")
+    client.query(f"INSERT INTO {table} VALUES (500, $1, $2)", [raw, noon.to_datetime64()])
+
+    found = client.query(f"SELECT raw, ts FROM {table} WHERE wh > $1 AND raw = $2", [decimal.Decimal("499.5"), raw])
+
+    assert found.to_dicts() == [{"raw": raw, "ts": noon}]

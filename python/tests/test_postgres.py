@@ -193,3 +193,11 @@ def test_psql_lists_describes_and_copies(cluster: Cluster, table: str) -> None:
     assert psql(cluster, "\\dn") == ["public|tidewater"]
     script = f"COPY {table} FROM STDIN CSV;\n1,2.5\n2,\n\\.\n\\set FETCH_COUNT 1\nSELECT * FROM {table} ORDER BY 1;"
     assert psql(cluster, script) == ["COPY 2", "1|2.50", "2|"]
+
+
+def test_a_time_zone_at_login_is_refused_unless_it_is_utc(connection, monkeypatch):
+    monkeypatch.setenv("PGTZ", "Europe/Berlin")
+    with pytest.raises(psycopg.OperationalError, match="timezone can only be UTC"):
+        psycopg.connect(connection.info.dsn)
+    monkeypatch.setenv("PGTZ", "UTC")
+    psycopg.connect(connection.info.dsn).close()

@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import pyarrow
 
-from tidewater.encoding import to_json
+from tidewater.encoding import to_json, to_parameter
 from tidewater.producer import Ack, Producer
 from tidewater.transport import Transport, retry
 
@@ -71,7 +71,7 @@ class Client:
         body = to_json(
             {
                 "sql": sql,
-                "params": params,
+                "params": [to_parameter(value) for value in params],
                 "after": _texts(after),
                 "at": _texts(at),
                 "stale_ok": stale_ok,

@@ -32,6 +32,17 @@ def to_json(value: object) -> bytes:
     return json.dumps(value, default=_plain, separators=(",", ":")).encode()
 
 
+def to_parameter(value: object) -> object:
+    """A value as SQL reads it, where that differs from how a write does."""
+    if isinstance(value, bytes | bytearray | memoryview):
+        return "".join(f"\\x{byte:02X}" for byte in bytes(value))
+    if isinstance(value, decimal.Decimal):
+        return format(value, "f")
+    if getattr(getattr(value, "dtype", None), "kind", "") == "M":  # NumPy's times, whose item() may be a number
+        return str(value)
+    return value
+
+
 def encode_rows(rows: Rows) -> tuple[bytes, str]:
     """Returns a write's body and its content type."""
     if hasattr(rows, "to_parquet"):

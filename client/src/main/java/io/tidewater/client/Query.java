@@ -6,6 +6,7 @@ import io.tidewater.core.protocol.QueryRequest;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.Temporal;
 import java.util.Arrays;
@@ -121,6 +122,7 @@ public final class Query {
             case Boolean _, Number _, String _, byte[] _ -> value;
             case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
             case OffsetDateTime time -> time.toInstant().toString();
+            case ZonedDateTime time -> time.toInstant().toString();
             case Temporal _, UUID _ -> value.toString();
             default ->
                 throw new IllegalArgumentException(

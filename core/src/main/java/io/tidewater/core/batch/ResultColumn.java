@@ -11,6 +11,9 @@ import io.tidewater.core.schema.ColumnType;
  * @param json whether the TEXT that carries it is JSON
  */
 public record ResultColumn(String name, String sqlType, ColumnType carrier, boolean json) {
+    /** Of a parameter whose place does not tell its type. */
+    public static final String UNKNOWN_TYPE = "UNKNOWN";
+
     public static ResultColumn of(String name, ColumnType type) {
         return new ResultColumn(name, type.toString(), type, false);
     }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,5 +31,11 @@ public record QueryRequest(
         after = List.copyOf(after);
         at = List.copyOf(at);
         requireNonNull(level, "level");
+    }
+
+    public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
+        List<@Nullable Object> changed = new ArrayList<>(params);
+        changed.replaceAll(change);
+        return new QueryRequest(sql, changed, after, at, staleOk, level, timeoutMillis);
     }
 }

@@ -100,7 +100,8 @@ final class Prepared implements AutoCloseable {
         for (long index = 1, count = Duck.NPARAMS.call(handle); index <= count; index++) {
             int number = numberOf(index);
             while (types.size() < number) {
-                types.add(ResultColumn.of("$" + (types.size() + 1), ColumnType.TEXT));
+                types.add(
+                        new ResultColumn("$" + (types.size() + 1), ResultColumn.UNKNOWN_TYPE, ColumnType.TEXT, false));
             }
             ResultColumn type = DuckTypes.take("$" + number, Duck.PARAM_LOGICAL_TYPE.call(handle, index));
             types.set(number - 1, Objects.requireNonNullElse(type, types.get(number - 1)));

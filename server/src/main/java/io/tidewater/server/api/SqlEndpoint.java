@@ -5,7 +5,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
@@ -22,14 +21,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
 public final class SqlEndpoint {
-    private static final Pattern ENDS_IN_OFFSET =
-            Pattern.compile("[\\d-]{10}[T ][\\d:.]+[+-](?!00(:?00)?$)[\\d:]{2,5}");
 
     private final Services services;
 
@@ -49,7 +44,7 @@ public final class SqlEndpoint {
                     String sql = arguments.text("sql");
                     QueryRequest request = new QueryRequest(
                             sql,
-                            applyOffsets(sql, params, exchange),
+                            params,
                             arguments.tokens("after"),
                             arguments.tokens("at"),
                             arguments.flag("stale_ok"),
@@ -64,29 +59,6 @@ public final class SqlEndpoint {
                     return Empty.VALUE;
                 })
                 .join();
-    }
-
-    /** A write converts a TIMESTAMP with an offset to UTC, while SQL would drop the offset. Parameters follow the write. */
-    private List<@Nullable Object> applyOffsets(String sql, List<@Nullable Object> params, Exchange exchange) {
-        if (params.stream().allMatch(value -> utcOfOffsetTime(value).isEmpty())) {
-            return params;
-        }
-        List<ResultColumn> types =
-                services.sql().describe(sql, exchange.access()).parameters();
-        List<@Nullable Object> converted = new ArrayList<>(params);
-        for (int index = 0; index < Math.min(types.size(), params.size()); index++) {
-            Optional<String> utc = utcOfOffsetTime(params.get(index));
-            if (utc.isPresent() && types.get(index).sqlType().equals("TIMESTAMP")) {
-                converted.set(index, utc.get());
-            }
-        }
-        return converted;
-    }
-
-    private static Optional<String> utcOfOffsetTime(@Nullable Object value) {
-        return value instanceof String text && ENDS_IN_OFFSET.matcher(text).matches()
-                ? TextValues.inUtc(text)
-                : Optional.empty();
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
@@ -115,7 +87,7 @@ public final class SqlEndpoint {
         return switch (value.getNodeType()) {
             case NULL -> null;
             case BOOLEAN -> value.booleanValue();
-            case STRING -> Arguments.whole(value.textValue());
+            case STRING -> TextValues.asParameter(Arguments.whole(value.textValue()));
             case NUMBER -> value.numberValue();
             default -> throw Arguments.invalid("A parameter must be null, true, false, a number or a string");
         };

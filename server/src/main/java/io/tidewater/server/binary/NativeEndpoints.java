@@ -14,6 +14,7 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.cuts.Stages;
 import io.tidewater.peers.SocketPeers;
+import io.tidewater.server.format.TextValues;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -41,7 +42,8 @@ public final class NativeEndpoints {
         serve(
                 ClientProtocol.QUERY,
                 (request, caller) -> services.workers()
-                        .query(() -> cursors.first(services.sql().execute(request, caller.access()))));
+                        .query(() -> cursors.first(
+                                services.sql().execute(request.mapParams(TextValues::asParameter), caller.access()))));
         serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
         serve(
                 ClientProtocol.WAIT,

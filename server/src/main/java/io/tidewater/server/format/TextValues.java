@@ -6,19 +6,25 @@ import com.fasterxml.jackson.core.io.NumberInput;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.sql.TimeText;
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Each type's values as text, the same in JSON and CSV and in both directions. */
 public final class TextValues {
+    private static final Pattern WITH_OFFSET = Pattern.compile("([\\d-]{10}[T ][\\d:.]+) ?([+-][\\d:]{1,8}) *");
     private static final int MAX_NUMBER_LENGTH = 1_000;
     private static final int MAX_QUOTED_LENGTH = 60;
 
@@ -73,13 +79,24 @@ public final class TextValues {
         };
     }
 
-    /** An ISO 8601 time as a write would store it, or empty if the text is none. */
-    public static Optional<String> inUtc(String time) {
+    /** A parameter's value, marked if it is the text of a time with an offset that SQL would drop. */
+    public static @Nullable Object asParameter(@Nullable Object value) {
+        if (!(value instanceof String text) || text.length() < 18 || text.charAt(4) != '-' || text.endsWith("Z")) {
+            return value;
+        }
+        Matcher parts = WITH_OFFSET.matcher(text);
         try {
-            long micros = IsoTime.parseTimestamp(time.toCharArray(), 0, time.length());
-            return Optional.of(Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString());
-        } catch (IllegalArgumentException _) {
-            return Optional.empty();
+            if (!parts.matches() || ZoneOffset.of(parts.group(2)).equals(ZoneOffset.UTC)) {
+                return text;
+            }
+            long micros = IsoTime.parseTimestamp(text.toCharArray(), 0, parts.end(1));
+            Instant local = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+            return new TimeText(
+                    text,
+                    local.minusSeconds(ZoneOffset.of(parts.group(2)).getTotalSeconds())
+                            .toString());
+        } catch (IllegalArgumentException | DateTimeException _) {
+            return text;
         }
     }
 

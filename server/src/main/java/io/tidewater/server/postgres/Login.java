@@ -40,9 +40,16 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
             throw SqlState.NOT_SUPPORTED.error("This server speaks version 3.0 of the protocol");
         }
         Map<String, String> settings = new HashMap<>();
+        Map<String, String> given = new HashMap<>();
         for (String name = startup.string(); !name.isEmpty(); name = startup.string()) {
-            settings.put(name.toLowerCase(Locale.ROOT), startup.string());
+            given.put(name, startup.string());
         }
+        // JDBC sends its JVM's zone unasked, in just this way, and goes by the UTC that it is told. Any other is a
+        // wish.
+        if ("ISO".equals(given.get("DateStyle"))) {
+            given.remove("TimeZone");
+        }
+        given.forEach((name, value) -> settings.put(name.toLowerCase(Locale.ROOT), value));
         startup.end();
         declineExtensions(version, settings, out);
         Supplier<Access> access = keys.required() ? authenticate(keys, in, out) : () -> Access.ALL;

@@ -2,6 +2,7 @@ package io.tidewater.sql.plan;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Cast;
 import io.tidewater.sql.tree.Expr.Literal;
@@ -34,7 +35,12 @@ public final class Arguments {
                     "The statement has %d parameters, but %d values were given", expectedCount, given.size());
         }
         for (Object value : given) {
-            values.add(value instanceof Long whole && whole == whole.intValue() ? (Object) whole.intValue() : value);
+            values.add(
+                    switch (value) {
+                        case Long whole when whole == whole.intValue() -> (Object) whole.intValue();
+                        case TimeText time -> time.given();
+                        case null, default -> value;
+                    });
             literal(new Expr.Parameter(values.size()));
         }
         values.add(now.truncatedTo(ChronoUnit.MICROS));

@@ -30,6 +30,9 @@ final class BlockPlanner {
      */
     record Context(Map<String, Source> sources, Set<Long> smallTables, Binder binder, List<Read> reads) {}
 
+    /** More than any table has, and few enough for DuckDB to take as a LIMIT. */
+    private static final long ALL_ROWS = 1L << 61;
+
     private final Context context;
     private final Filters filters;
     private final Select select;
@@ -164,7 +167,13 @@ final class BlockPlanner {
         NotPushable.unless(keys.isEmpty() || select.items().stream().allMatch(this::keepsNamesAndPlaces));
         Expr wanted = limit.offset() == null
                 ? count
-                : Expr.Call.of("+", Expr.Cast.of(count, "BIGINT"), Expr.Cast.of(limit.offset(), "BIGINT"));
+                : Expr.Cast.of(
+                        Expr.Call.of(
+                                "least",
+                                Expr.Call.of(
+                                        "+", Expr.Cast.of(count, "HUGEINT"), Expr.Cast.of(limit.offset(), "HUGEINT")),
+                                Expr.Literal.of(ALL_ROWS)),
+                        "BIGINT");
         NotPushable.unless(Conditions.isConstant(wanted));
         IndexedTable indexed = indexed(table);
         if (indexed != null) {

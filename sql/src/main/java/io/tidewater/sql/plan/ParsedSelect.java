@@ -26,6 +26,7 @@ public final class ParsedSelect {
 
     private final Map<String, List<String>> references = new LinkedHashMap<>();
     private final Set<Integer> shapingParameters = new TreeSet<>();
+    private final ClockWords clockWords;
     private final Query query;
     private final int parameterCount;
     private final boolean joins;
@@ -39,6 +40,7 @@ public final class ParsedSelect {
 
     ParsedSelect(Query written, boolean remembered) {
         this.remembered = remembered;
+        clockWords = ClockWords.in(written);
         query = rename(Confinement.apply(written), Map.of());
         if (references.size() > MAX_TABLE_REFERENCES) {
             throw SqlErrors.invalid("A statement can name tables at most %d times", MAX_TABLE_REFERENCES);
@@ -47,6 +49,16 @@ public final class ParsedSelect {
         joins = query.blocks()
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
         query.blocks().forEach(this::findShapingParameters);
+    }
+
+    private ParsedSelect(ParsedSelect original, Query changed) {
+        references.putAll(original.references);
+        shapingParameters.addAll(original.shapingParameters);
+        clockWords = original.clockWords;
+        query = changed;
+        parameterCount = original.parameterCount;
+        joins = original.joins;
+        remembered = false;
     }
 
     /** By generated name, the names in FROM that are not CTEs. */
@@ -66,6 +78,15 @@ public final class ParsedSelect {
     /** Whether the same text will give this same object again, so that its plans are worth keeping. */
     boolean isRemembered() {
         return remembered;
+    }
+
+    /** The same statement with literals for some uses of its parameters. */
+    ParsedSelect with(Query changed) {
+        return changed.equals(query) ? this : new ParsedSelect(this, changed);
+    }
+
+    ClockWords clockWords() {
+        return clockWords;
     }
 
     Query query() {

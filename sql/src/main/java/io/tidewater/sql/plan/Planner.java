@@ -2,6 +2,8 @@ package io.tidewater.sql.plan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.scan.engine.Engine;
@@ -15,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and plans SELECTs, and remembers both. Any thread may call, and calls block. */
 public final class Planner {
@@ -28,10 +32,14 @@ public final class Planner {
     private record Shape(
             ParsedSelect statement, Map<Integer, Expr> literals, Map<String, Source> sources, Set<Long> smallTables) {}
 
+    private record Use(ParsedSelect statement, Map<String, Source> sources, int index) {}
+
     private final Engine engine;
     private final Parser parser;
     private final Cache<String, ParsedSelect> statements = Caches.ofCount(CACHED_STATEMENTS);
     private final Cache<Shape, Plan> plans = Caches.ofCount(CACHED_STATEMENTS);
+
+    private final Cache<Use, String> typesOfUses = Caches.ofCount(CACHED_STATEMENTS);
 
     public Planner(Engine engine) {
         this.engine = engine;
@@ -66,6 +74,38 @@ public final class Planner {
                 : plan(shape, arguments, deadline);
     }
 
+    /** See {@link TextParameters#settle}. */
+    public ParsedSelect settleTexts(
+            ParsedSelect statement,
+            Map<String, Source> sources,
+            List<@Nullable Object> given,
+            Arguments arguments,
+            boolean shown,
+            Deadline deadline) {
+        if (!TextParameters.areIn(given)) {
+            return statement;
+        }
+        IntFunction<String> typeOfUse =
+                index -> Caches.getOrCompute(typesOfUses, new Use(statement, sources, index), () -> {
+                    Binder binder = new Binder(engine, 1, List.of(), deadline);
+                    Query open = TextParameters.leavingOpen(statement.query(), index, arguments);
+                    try {
+                        return binder.describe(declare(open, new HashMap<>(sources), binder)).parameters().stream()
+                                .findFirst()
+                                .map(ResultColumn::sqlType)
+                                .orElse(ResultColumn.UNKNOWN_TYPE);
+                    } catch (TidewaterException e) {
+                        if (e.code() != ErrorCode.INVALID_SQL) {
+                            throw e;
+                        }
+                        // The statement's own error comes first, if it has one.
+                        describe(statement, sources, deadline);
+                        return ResultColumn.UNKNOWN_TYPE;
+                    }
+                });
+        return statement.with(TextParameters.settle(statement.query(), given, typeOfUse, shown));
+    }
+
     /** A statement's types, before its parameters have values. */
     public Engine.Description describe(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
         Binder binder = new Binder(engine, statement.parameterCount(), List.of(), deadline);
@@ -78,6 +118,11 @@ public final class Planner {
     private Plan plan(Shape shape, Arguments arguments, Deadline deadline) {
         Binder binder = new Binder(engine, shape.statement().parameterCount(), arguments.values(), deadline);
         Map<String, Source> sources = new HashMap<>(shape.sources());
+        shape.statement()
+                .clockWords()
+                .refuse(sources.values().stream()
+                        .flatMap(source -> source.columns().stream())
+                        .map(ResultColumn::name));
         Query filled = shape.statement()
                 .query()
                 .rewriteExpressions(node -> node instanceof Expr.Parameter(int number)

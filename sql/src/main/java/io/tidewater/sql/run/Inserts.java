@@ -18,6 +18,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.statement.Command;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs INSERT as one batch. A value that DuckDB computes is read twice: converted to its column's type or else NULL,
@@ -100,7 +102,10 @@ final class Inserts {
     private Rows compute(Command.Insert insert, TableDefinition table, List<Column> columns, RunningQuery query) {
         Query source = parser.parse(query.sql(), insert.start(), query.deadline());
         Optional<Query> values = mapValues(source, columns, row -> pairs(row::get, columns));
-        Selects.Planned planned = selects.plan(new ParsedSelect(values.orElse(source)), query);
+        Selects.Planned planned = selects.planSource(
+                new ParsedSelect(values.orElseGet(
+                        () -> castTimes(source, columns, query.request().params()))),
+                query);
         if (values.isEmpty()) {
             requireWidth(planned.plan().columns().size(), columns);
         }
@@ -152,6 +157,29 @@ final class Inserts {
                     new Relation.Values(values.rows().stream().map(change).toList(), values.alias()))));
         }
         return Optional.empty();
+    }
+
+    /** A time that is selected straight into a column takes that column's type. */
+    private static Query castTimes(Query source, List<Column> columns, List<@Nullable Object> given) {
+        if (!(source.body() instanceof Select select) || select.items().size() != columns.size()) {
+            return source;
+        }
+        List<Item> items = new ArrayList<>();
+        for (Item item : select.items()) {
+            boolean isTime = item.value() instanceof Expr.Parameter(int number)
+                    && number >= 1
+                    && number <= given.size()
+                    && given.get(number - 1) instanceof TimeText;
+            items.add(
+                    isTime
+                            ? new Item(
+                                    Expr.Cast.of(
+                                            item.value(),
+                                            columns.get(items.size()).type().toString()),
+                                    item.name())
+                            : item);
+        }
+        return source.withBody(select.withItems(items));
     }
 
     private static String converting(String sql, List<Column> columns) {

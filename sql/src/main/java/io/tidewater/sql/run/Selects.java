@@ -75,18 +75,17 @@ final class Selects {
         private final Inputs inputs;
         private Plan plan;
 
-        private Planned(ParsedSelect statement, RunningQuery query) {
-            this.statement = statement;
+        private Planned(ParsedSelect parsed, RunningQuery query, boolean shown) {
             this.query = query;
             Deadline deadline = query.deadline();
-            arguments = new Arguments(query.request().params(), statement.parameterCount(), query.startedAt());
-            Map<String, Entry> entries = lookUp(statement, query.access(), deadline);
+            arguments = new Arguments(query.request().params(), parsed.parameterCount(), query.startedAt());
+            Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
             query.addTables(tables);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
-            sources = sources(
-                    statement, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
+            sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
+            statement = planner.settleTexts(parsed, sources, query.request().params(), arguments, shown, deadline);
             inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
@@ -156,7 +155,12 @@ final class Selects {
     }
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query);
+        return new Planned(statement, query, true);
+    }
+
+    /** For a SELECT whose columns are converted before anyone sees them. */
+    Planned planSource(ParsedSelect statement, RunningQuery query) {
+        return new Planned(statement, query, false);
     }
 
     /** Under the tables' current schemas. */

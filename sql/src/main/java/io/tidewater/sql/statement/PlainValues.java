@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.sql.TimeText;
 import io.tidewater.sql.plan.Constants;
 import java.math.BigDecimal;
 import java.util.List;
@@ -89,6 +90,10 @@ public final class PlainValues {
 
     private static boolean add(ColumnBuilder column, @Nullable Object value) {
         ColumnType type = column.column().type();
+        if (value instanceof TimeText(String given, String inUtc)) {
+            return add(
+                    column, type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ) ? inUtc : given);
+        }
         if (!(value instanceof String) || type.equals(ColumnType.TEXT)) {
             column.add(value);
             return value != null || column.column().nullable();

@@ -98,14 +98,9 @@ final class Variables {
         this.changed = changed;
     }
 
-    /** JDBC sends its own time zone unasked, so that one is not refused; the client is told that it has UTC. */
     static Variables atStartup(Map<String, String> given, long timeoutMillis) {
         Map<String, String> initial = new HashMap<>(Map.of(TIMEOUT, timeoutMillis + "ms"));
-        given.forEach((name, value) -> {
-            if (!name.equals("timezone")) {
-                initial.put(name, variable(name).check().apply(value));
-            }
-        });
+        given.forEach((name, value) -> initial.put(name, variable(name).check().apply(value)));
         return new Variables(initial, Map.of());
     }
 

@@ -1,0 +1,106 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.server.sql.Answer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parameters and names mean what their writer meant, wherever they stand, or the statement is refused. */
+class ParameterValuesTest {
+    private static final String NOON_UTC = "2026-03-01T17:30:00+05:30";
+
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        client = cluster.client().build();
+        rows("CREATE TABLE t (ts TIMESTAMP, tz TIMESTAMPTZ, note TEXT, wh BIGINT, price DECIMAL(6,1))");
+        rows("INSERT INTO t VALUES ('2026-03-01 12:00', '2026-03-01 12:00', '" + NOON_UTC + "', 500, 2.5)");
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ts = $1",
+                "$1 IS NULL OR ts = $1",
+                "ts = $1 AND tz = $1 AND note = $1",
+                "ts BETWEEN $1 AND $1",
+                "ts IN ($1, TIMESTAMP '2020-01-01')",
+                "ts = coalesce($1, ts)",
+                "ts = $1::TIMESTAMP - INTERVAL 0 HOUR",
+                "ts = (SELECT max(ts) FROM t WHERE ts <= $1 AND ts >= $1)"
+            })
+    void anOffsetHoldsWhereverTheTimeStands(String condition) {
+        String sql = "SELECT count(*) FROM t WHERE " + condition;
+        assertThat(rows(sql, NOON_UTC)).isEqualTo("[[1]]");
+        assertThat(cluster.post(1, "/v1/sql", Map.of("sql", sql, "params", List.of(NOON_UTC)))
+                        .ok()
+                        .get("rows"))
+                .hasToString("[[1]]");
+    }
+
+    @Test
+    void aTimeIsInsertedByItsColumnsTypeAndRefusedWhereItsTypeIsOpen() {
+        rows("CREATE TABLE u (ts TIMESTAMP, note TEXT)");
+        rows("INSERT INTO u SELECT $1, $1", NOON_UTC);
+        rows("INSERT INTO u VALUES ($1, $1 || '')", NOON_UTC);
+
+        assertThat(rows("SELECT ts, note, count(*) FROM u GROUP BY ALL"))
+                .isEqualTo("[[2026-03-01T12:00, %s, 2]]".formatted(NOON_UTC));
+        assertThat(rows("SELECT $1", NOON_UTC)).isEqualTo("[[%s]]".formatted(NOON_UTC));
+        assertThatThrownBy(() -> rows("SELECT x::TIMESTAMP FROM (SELECT $1 AS x)", NOON_UTC))
+                .hasMessageContaining("$1::TIMESTAMPTZ");
+    }
+
+    @Test
+    void aFractionThatCameAsTextIsNotRounded() {
+        assertThat(rows("SELECT count(*) FROM t WHERE wh > $1", "499.5")).isEqualTo("[[1]]");
+        assertThat(rows("SELECT count(*) FROM t WHERE price > $1", "2.46")).isEqualTo("[[1]]");
+        assertThat(rows("SELECT wh FROM t WHERE note <> $1 AND wh < $1", "500.4"))
+                .isEqualTo("[[500]]");
+    }
+
+    @Test
+    void aColumnIsNeverReplacedByTheClock() {
+        rows("CREATE MATERIALIZED VIEW v AS SELECT ts AS localtime, count(*) AS n FROM t GROUP BY 1");
+        for (String sql : List.of(
+                "SELECT localtime FROM v",
+                "SELECT ts AS LocalTime FROM t ORDER BY localtime",
+                "WITH c(\"current_date\") AS (SELECT 1) SELECT current_date FROM c",
+                "SELECT localtimestamp FROM (VALUES (1)) x(\"localtimestamp\")")) {
+            assertThatThrownBy(() -> rows(sql)).as(sql).hasMessageContaining("the column or the clock");
+        }
+        assertThat(rows("SELECT v.localtime FROM v")).isEqualTo("[[2026-03-01T12:00]]");
+        assertThat(rows("SELECT current_date > DATE '2026-01-01' AS later")).isEqualTo("[[true]]");
+    }
+
+    @Test
+    void theLargestLimitTakesAnOffset() {
+        assertThat(rows("SELECT wh FROM t ORDER BY wh LIMIT 9223372036854775807 OFFSET 1"))
+                .isEqualTo("[]");
+        assertThat(rows("SELECT wh FROM t LIMIT NULL OFFSET 0")).isEqualTo("[[500]]");
+    }
+
+    private static String rows(String sql, Object... parameters) {
+        return Answer.of(client.query(sql, parameters)).rows().toString();
+    }
+}
