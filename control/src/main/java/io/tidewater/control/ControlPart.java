@@ -3,6 +3,7 @@ package io.tidewater.control;
 import io.tidewater.control.link.ControllerLink;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.store.RecordCheck;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Cluster;
@@ -46,6 +47,7 @@ public final class ControlPart implements AutoCloseable {
     /**
      * @param leader the controller's leader, if this node has heard from one lately
      * @param waitingFor what keeps this node from being registered and in touch, if anything; it follows "Waiting for"
+     * @param leaseTrouble likewise, what keeps it from serving clients
      * @param votingTrouble likewise, what keeps this voter from counting toward the quorum
      */
     public record Description(
@@ -54,6 +56,7 @@ public final class ControlPart implements AutoCloseable {
             long incarnation,
             long version,
             @Nullable String waitingFor,
+            @Nullable String leaseTrouble,
             @Nullable String votingTrouble) {}
 
     private final List<String> voters;
@@ -86,7 +89,7 @@ public final class ControlPart implements AutoCloseable {
             service = new ControllerService(context, voters, store, tables);
             seated = service.start();
         }
-        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation);
+        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);
         context.metrics()
@@ -94,6 +97,11 @@ public final class ControlPart implements AutoCloseable {
                         "controller_leader",
                         "1 if this node leads the controller",
                         () -> self.id().equals(link.leader()) ? 1 : 0);
+        context.metrics()
+                .gauge(
+                        "definitions_lease",
+                        "1 if this node can prove its tables and keys current, and so serves clients",
+                        () -> link.holdsLease() ? 1 : 0);
         return new ControlPart(voters, link, service);
     }
 
@@ -119,6 +127,7 @@ public final class ControlPart implements AutoCloseable {
                 state.incarnation(),
                 state.version(),
                 link.waitingFor(),
+                link.leaseTrouble(),
                 service == null ? null : service.votingTrouble());
     }
 

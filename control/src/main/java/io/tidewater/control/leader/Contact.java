@@ -3,6 +3,7 @@ package io.tidewater.control.leader;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Patience;
 import io.tidewater.control.protocol.Report;
+import io.tidewater.control.state.ControlState;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from one run of one node, and its verdict on whether that run is alive. */
@@ -40,6 +41,11 @@ final class Contact {
     private long sentAtMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long refusedAtMillis = NEVER;
+
+    /** Its latest report when the change in flight was proposed. */
+    private @Nullable Report proving;
+
+    private ControlProtocol.@Nullable Grant grant;
 
     Contact(long runId, boolean down, @Nullable Contact previousRun, Timing timing, long nowMillis) {
         this.timing = timing;
@@ -95,6 +101,23 @@ final class Contact {
     /** Asks for a sync as soon as none is in flight. */
     void want() {
         wanted = true;
+    }
+
+    ControlProtocol.@Nullable Grant grant() {
+        return grant;
+    }
+
+    void beginProof() {
+        proving = report;
+    }
+
+    /** The change has committed, so the state was the newest at some moment after the node had asked. */
+    void proved(ControlState state) {
+        if (proving != null) {
+            grant = new ControlProtocol.Grant(proving.askedAtMillis(), state.incarnation(), state.version());
+            wanted |= proving.leaseShort();
+            proving = null;
+        }
     }
 
     /** A peer has found the node silent for a while already. */

@@ -56,6 +56,7 @@ public final class Controller {
     private final Roster roster;
     private final Admissions admissions;
     private final Requests requests;
+    private final Leases leases;
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
 
@@ -86,6 +87,7 @@ public final class Controller {
         roster = new Roster(state, timing, effects, nowMillis);
         admissions = new Admissions(voters);
         requests = new Requests(voters, roster);
+        leases = new Leases(state, roster, nowMillis);
         waitingFor = inDoubt || state.incarnation() == 0 ? "the object store to say what it holds" : null;
     }
 
@@ -184,7 +186,11 @@ public final class Controller {
         if (proposal.change().version() != state.version()) {
             waitingFor = proposal.adopting() ? null : waitingFor;
             unbalanced = true;
-            state = roster.committed(proposal.change(), proposal.bytes());
+        }
+        state = roster.committed(proposal.change(), proposal.bytes());
+        leases.committed(state, nowMillis);
+        if (waitingFor == null) {
+            roster.proved();
         }
         requests.committed(state.version());
         proposal.waiters().forEach(waiter -> waiter.complete(state));
@@ -211,7 +217,9 @@ public final class Controller {
                 roster.syncAll();
             }
             requests.release(nowMillis);
+            planWanted |= leases.settle(nowMillis);
         }
+        planWanted |= isProofDue();
         long sincePlanMillis = nowMillis - plannedAtMillis;
         planWanted |= roster.takeChanged() || sincePlanMillis >= (isUnsettled() ? RECHECK_MILLIS : BALANCE_MILLIS);
         if (planWanted && inFlight == null && sincePlanMillis >= Timing.changeGapMillis(size)) {
@@ -226,8 +234,12 @@ public final class Controller {
         return !planWanted && !isUnsettled() && roster.isQuiet();
     }
 
+    private boolean isProofDue() {
+        return waitingFor == null && leases.isProofDue(nowMillis);
+    }
+
     private boolean isUnsettled() {
-        return unresolved || roster.hasSuspicions() || !requests.isEmpty();
+        return unresolved || state.ledger().unsettledVersion() != 0 || roster.hasSuspicions() || !requests.isEmpty();
     }
 
     private void plan() {
@@ -243,10 +255,14 @@ public final class Controller {
         } else if (waitingFor == null) {
             awaited |= decide(draft, planner);
         }
+        if (adopting || waitingFor == null) {
+            leases.record(draft);
+        }
         Change change = draft.toChange();
-        if (awaited || !waiters.isEmpty() || change.version() != state.version()) {
+        if (awaited || isProofDue() || !waiters.isEmpty() || change.version() != state.version()) {
             inFlight = new Proposal(change, change.encode(), adopting, List.copyOf(waiters));
             waiters.clear();
+            leases.proposed(nowMillis);
             effects.propose(inFlight.bytes());
         }
     }

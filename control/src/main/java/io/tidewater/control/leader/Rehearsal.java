@@ -34,6 +34,8 @@ public final class Rehearsal implements Controller.Effects {
                     Report report = new Report(
                             member.runId(),
                             controller.state().version(),
+                            0,
+                            false,
                             false,
                             true,
                             false,

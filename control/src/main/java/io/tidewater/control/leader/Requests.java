@@ -186,6 +186,11 @@ final class Requests {
         if (refusal != null) {
             return Answer.refused(refusal);
         }
+        // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
+        // once.
+        if ((edit instanceof Command.CreateTable || edit instanceof Command.AlterTable) && Leases.isUnsettled(draft)) {
+            return Answer.waiting("every node to confirm an earlier change, or its lease to run out");
+        }
         if (edit instanceof Command.CreateTable && draft.ring().isEmpty()) {
             if (ledForMillis < VOTER_WAIT_MILLIS && !voters.stream().allMatch(roster::isAnswering)) {
                 return Answer.waiting("every voter to register");

@@ -53,6 +53,7 @@ final class Roster implements Health {
     private long sharedExtraMillis;
     private boolean changed = true;
     private boolean quiet;
+    private boolean leaseShort;
 
     Roster(ControlState state, Timing timing, Controller.Effects effects, long nowMillis) {
         this.state = state;
@@ -74,13 +75,31 @@ final class Roster implements Health {
         nowMillis = millis;
     }
 
-    /** Returns the state after the change. */
+    /** Returns the state after the change, which may be an empty one. */
     ControlState committed(Change change, byte[] encoded) {
-        state = feed.take(change, encoded);
-        loads.clear();
-        followMembers();
-        syncAll();
+        if (change.version() != state.version()) {
+            state = feed.take(change, encoded);
+            loads.clear();
+            followMembers();
+        }
         return state;
+    }
+
+    /** A change is being proposed. */
+    void beginProof() {
+        leaseShort = false;
+        contacts.values().forEach(Contact::beginProof);
+    }
+
+    /** That change has committed. The syncs that follow renew the leases. */
+    void proved() {
+        contacts.values().forEach(contact -> contact.proved(state));
+        syncAll();
+    }
+
+    /** Whether a node has said so since the last proof began. */
+    boolean isAnyLeaseShort() {
+        return leaseShort;
     }
 
     /** A run's registration is being recorded. */
@@ -130,6 +149,7 @@ final class Roster implements Health {
         contact.answered(report, nowMillis);
         noteVerdict(nodeId, contact, wasDown);
         if (!contact.isDown()) {
+            leaseShort |= report.leaseShort();
             changed |= before == null
                     || before.caughtUp() != report.caughtUp()
                     || before.leaving() != report.leaving()
@@ -224,6 +244,11 @@ final class Roster implements Health {
             }
         }
         return lowest;
+    }
+
+    /** The lowest version that any member is known to have, whether it seems to be running or not. */
+    long versionConfirmedByAll() {
+        return contacts.values().stream().anyMatch(Contact::isDown) ? 0 : versionKnownToAll();
     }
 
     boolean isDown(String nodeId) {
@@ -351,7 +376,7 @@ final class Roster implements Health {
         }
         if (sync != null) {
             contact.sent(sync, nowMillis);
-            effects.sync(member, sync);
+            effects.sync(member, sync.with(contact.grant()));
         }
     }
 

@@ -19,6 +19,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
@@ -38,6 +39,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** Guarded by itself. */
     private final NodeView link;
 
+    private final Lease lease;
+    private final StoreRenewal storeRenewal;
+    private final Thread renewer;
+
     /** Owned by the applier. */
     private final Feed feed = new Feed(ControlState.EMPTY);
 
@@ -90,13 +96,22 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private volatile String waitingFor = "the controller to answer";
     private volatile boolean closed;
 
-    public ControllerLink(Member self, Peers peers, List<String> voterIds, LongSupplier logIncarnation) {
+    /** {@code isOnRecord} reads the store, and says whether it has a state's definitions. */
+    public ControllerLink(
+            Member self,
+            Peers peers,
+            List<String> voterIds,
+            LongSupplier logIncarnation,
+            Predicate<ControlState> isOnRecord) {
         this.self = self;
         this.peers = peers;
         this.logIncarnation = logIncarnation;
         this.voterIds = voterIds;
         voters = new VoterCalls(peers, voterIds);
         link = new NodeView(self.id(), self.runId());
+        lease = link.lease();
+        storeRenewal = new StoreRenewal(lease, () -> published, isOnRecord, grant -> renew(self.runId(), grant));
+        renewer = Thread.ofVirtual().name("lease-from-store").unstarted(storeRenewal);
         // Other nodes may be a thousand, all asking at once.
         registerEveryMillis =
                 voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
@@ -109,6 +124,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 (version, _) ->
                         CompletableFuture.supplyAsync(() -> new ControlProtocol.News(feed.since(version)), applier));
         mayRegister.thenRunAsync(this::register, applier);
+        renewer.start();
     }
 
     /** The voter that has synced this node lately, if any. */
@@ -119,6 +135,22 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
         return leader() != null && !read(NodeView::mustRegister) ? null : waitingFor;
+    }
+
+    /** Why this node holds no lease, if it holds none. It follows "Waiting for". */
+    public @Nullable String leaseTrouble() {
+        String trouble = storeRenewal.trouble();
+        return holdsLease()
+                ? null
+                : "the controller to confirm this node's tables and keys"
+                        + (trouble == null ? "" : " (%s)".formatted(trouble));
+    }
+
+    /** This node serves no client from now on. */
+    public void endLease() {
+        synchronized (link) {
+            lease.end();
+        }
     }
 
     public Map<String, String> credentials() {
@@ -134,6 +166,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                         throw new TidewaterException(
                                 ErrorCode.UNAVAILABLE,
                                 "The controller has answered, but its news has not reached node " + self.id());
+                    }
+                    if (command instanceof Command.Edit) {
+                        awaitSettled(version, deadline);
                     }
                 },
                 Thread::startVirtualThread);
@@ -153,6 +188,16 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public ClusterState state() {
         return published.cluster();
+    }
+
+    @Override
+    public boolean holdsLease() {
+        return lease.isHeld(nowMillis());
+    }
+
+    @Override
+    public CompletableFuture<Void> whenSettled(long version, Deadline deadline) {
+        return CompletableFuture.runAsync(() -> awaitSettled(version, deadline), Thread::startVirtualThread);
     }
 
     @Override
@@ -225,8 +270,27 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        renewer.interrupt();
         applier.shutdownNow();
         announcer.shutdownNow();
+    }
+
+    private void awaitSettled(long version, Deadline deadline) {
+        if (!await(() -> published.ledger().hasSettled(version), deadline)) {
+            throw Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "The change is made, but a node that does not answer may go on without it for up to %d s"
+                                    .formatted(DefinitionsLease.WAIT_OUT_MILLIS / 1_000))
+                    .withOutcome(Outcome.UNKNOWN)
+                    .withRetryAfterMillis(1_000)
+                    .toException();
+        }
+    }
+
+    private void renew(long runId, ControlProtocol.@Nullable Grant grant) {
+        synchronized (link) {
+            link.renew(runId, grant);
+        }
     }
 
     private <T> T read(Function<NodeView, T> reader) {
@@ -254,6 +318,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         voters.noteLeader(from);
         synchronized (link) {
             link.noteAddressee(sync.runId());
+            link.renew(sync.runId(), sync.grant());
         }
         // News that comes while other news is being applied is mostly the same. The leader will send the rest again.
         if ((sync.changes().isEmpty() && sync.source() == null) || !read(current -> current.setApplying(true))) {
@@ -306,11 +371,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             }
         }
         synchronized (link) {
+            // Published first, since the new state can bring a lease into force.
+            boolean registered = link.isShownIn(next);
+            published = registered ? next : published;
             link.setState(next);
-            if (!link.isRegistered()) {
+            if (!registered) {
                 return;
             }
-            published = next;
         }
         if (!announcing.getAndSet(true)) {
             announcer.execute(this::announceNewest);

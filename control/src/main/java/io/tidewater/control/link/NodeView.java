@@ -1,6 +1,7 @@
 package io.tidewater.control.link;
 
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.protocol.ControlProtocol.Grant;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.core.PartitionId;
@@ -26,6 +27,8 @@ public final class NodeView {
     private final Map<PartitionId, Integer> exhausted = new HashMap<>();
     private final Map<String, Long> suspectedAtMillis = new TreeMap<>();
 
+    private final Lease lease = new Lease();
+
     private ControlState state = ControlState.EMPTY;
     private boolean displaced;
     private boolean applying;
@@ -43,6 +46,18 @@ public final class NodeView {
         return state;
     }
 
+    public Lease lease() {
+        return lease;
+    }
+
+    /** Takes a renewal of the lease, if it is meant for this run. */
+    public void renew(long addressedRunId, @Nullable Grant grant) {
+        if (grant != null && addressedRunId == runId) {
+            lease.offer(grant, served());
+        }
+    }
+
+    /** If it shows this run, clients must be served from the new state already. */
     public void setState(ControlState value) {
         if (value.incarnation() != state.incarnation()) {
             started.clear();
@@ -50,11 +65,16 @@ public final class NodeView {
         }
         state = value;
         dropSettled();
+        lease.follow(served());
     }
 
     /** Whether the state shows this run. If so it is no older than this run's registration, and may be acted on. */
     public boolean isRegistered() {
-        Member member = state.members().get(nodeId);
+        return isShownIn(state);
+    }
+
+    boolean isShownIn(ControlState candidate) {
+        Member member = candidate.members().get(nodeId);
         return member != null && member.runId() == runId && member.state() != Member.State.GONE;
     }
 
@@ -130,6 +150,8 @@ public final class NodeView {
         return new Report(
                 runId,
                 state.version(),
+                nowMillis,
+                lease.isShort(nowMillis),
                 applying,
                 caughtUp,
                 leaving,
@@ -138,6 +160,10 @@ public final class NodeView {
                 group(started),
                 group(exhausted),
                 load);
+    }
+
+    private ControlState served() {
+        return isRegistered() ? state : ControlState.EMPTY;
     }
 
     /** A planned move needs two replicas that stay up, or the partition would stop with this node anyway. */

@@ -40,17 +40,28 @@ public final class ControlProtocol {
     /**
      * @param changes encoded, oldest first. The leader sends none until it knows the node's version
      * @param source a node from which to fetch the news instead
+     * @param grant the newest renewal of the node's lease
      */
     public record Sync(
-            long runId, List<byte[]> changes, @Nullable Source source) {
+            long runId,
+            List<byte[]> changes,
+            @Nullable Source source,
+            @Nullable Grant grant) {
         public static Sync carrying(List<byte[]> changes, long runId) {
-            return new Sync(runId, changes, null);
+            return new Sync(runId, changes, null, null);
         }
 
         public static Sync referringTo(Member source, long runId) {
-            return new Sync(runId, List.of(), new Source(source.id(), source.nativeAddress()));
+            return new Sync(runId, List.of(), new Source(source.id(), source.nativeAddress()), null);
+        }
+
+        public Sync with(@Nullable Grant value) {
+            return new Sync(runId, changes, source, value);
         }
     }
+
+    /** At some moment after the node's clock showed {@code askedAtMillis}, this version's definitions were the newest. */
+    public record Grant(long askedAtMillis, long incarnation, long version) {}
 
     public record Source(String nodeId, String address) {}
 

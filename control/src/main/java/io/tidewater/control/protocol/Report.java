@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A node's answer to a sync. It holds all that the node has to say, so a lost report or a new leader costs nothing.
  *
  * @param version of the node's copy of the state
+ * @param askedAtMillis the node's clock. Each report asks for a lease from then, and only the node reads the figure
+ * @param leaseShort whether its lease is overdue, and should not wait for the next round of renewals
  * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
  * @param suspects its replica peers that are silent
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public record Report(
         long runId,
         long version,
+        long askedAtMillis,
+        boolean leaseShort,
         boolean applying,
         boolean caughtUp,
         boolean leaving,

@@ -13,25 +13,27 @@ import org.jspecify.annotations.Nullable;
  * @param logsDiscarded whether an operator has given up the logs of other incarnations
  * @param pending the one edit on its way to the store. Whoever leads next finishes it
  * @param finished the IDs of the latest edits, so that a retry is not taken for a new request
+ * @param unsettledVersion that of the oldest change to a meaning that a node may not know and still hold a lease, or 0
  */
 public record Ledger(
         int epochCeiling,
         boolean logsDiscarded,
         List<String> draining,
         @Nullable Pending pending,
-        List<Long> finished) {
-    public static final Ledger EMPTY = new Ledger(0, false, List.of(), null, List.of());
+        List<Long> finished,
+        long unsettledVersion) {
+    public static final Ledger EMPTY = new Ledger(0, false, List.of(), null, List.of(), 0);
 
     private static final int MAX_FINISHED = 128;
 
     public record Pending(long requestId, Command.Edit edit) {}
 
     public Ledger withEpochCeiling(int value) {
-        return new Ledger(value, logsDiscarded, draining, pending, finished);
+        return new Ledger(value, logsDiscarded, draining, pending, finished, unsettledVersion);
     }
 
     public Ledger withLogsDiscarded() {
-        return new Ledger(epochCeiling, true, draining, pending, finished);
+        return new Ledger(epochCeiling, true, draining, pending, finished, unsettledVersion);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -41,16 +43,25 @@ public record Ledger(
         } else {
             next.remove(nodeId);
         }
-        return new Ledger(epochCeiling, logsDiscarded, List.copyOf(next), pending, finished);
+        return new Ledger(epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion);
     }
 
     public Ledger withPending(@Nullable Pending value) {
-        return new Ledger(epochCeiling, logsDiscarded, draining, value, finished);
+        return new Ledger(epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion);
+    }
+
+    public Ledger withUnsettledVersion(long value) {
+        return new Ledger(epochCeiling, logsDiscarded, draining, pending, finished, value);
+    }
+
+    /** Whether every node that serves clients knows the meanings that had changed by this version. */
+    public boolean hasSettled(long version) {
+        return unsettledVersion == 0 || unsettledVersion > version;
     }
 
     public Ledger withFinished(long requestId) {
         List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
         next.add(requestId);
-        return new Ledger(epochCeiling, logsDiscarded, draining, null, List.copyOf(next));
+        return new Ledger(epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion);
     }
 }

@@ -29,7 +29,11 @@ final class RecordStore {
     }
 
     Stored read() {
-        return store.get(KEY, Deadline.afterMillis(REQUEST_MILLIS))
+        return read(Deadline.afterMillis(REQUEST_MILLIS));
+    }
+
+    Stored read(Deadline deadline) {
+        return store.get(KEY, deadline)
                 .map(object -> new Stored(parse(object.bytes()), object.etag()))
                 .orElse(new Stored(ClusterRecord.NONE, null));
     }

@@ -43,6 +43,7 @@ public final class SimulatedController {
     private final Invariants invariants = new Invariants();
     private ControlState state = ControlState.EMPTY;
     private long changes;
+    private long proposals;
     private long busyNanos;
     private Controller controller;
 
@@ -59,6 +60,11 @@ public final class SimulatedController {
 
     public long changes() {
         return changes;
+    }
+
+    /** The changes, and the empty ones that only prove the quorum. */
+    long proposals() {
+        return proposals;
     }
 
     /** Real time spent in the controller's logic. It is only reported, and decides nothing. */
@@ -110,6 +116,7 @@ public final class SimulatedController {
             state = decode(change).advance(state);
         }
         link.setState(state);
+        link.renew(sync.runId(), sync.grant());
     }
 
     private void handle(Controller target, Consumer<Controller> event) {
@@ -141,8 +148,9 @@ public final class SimulatedController {
                 ControlState next = decode(encoded).applyTo(state);
                 invariants.check(state, next);
                 world.check(state, next);
+                changes += next.version() == state.version() ? 0 : 1;
+                proposals++;
                 state = next;
-                changes++;
                 handle(owner, Controller::committed);
                 Ledger.Pending pending = state.ledger().pending();
                 if (pending != null) {

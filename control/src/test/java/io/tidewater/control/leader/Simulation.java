@@ -272,7 +272,7 @@ final class Simulation {
                 node.link.noteAddressee(sync.runId());
                 bytes += sizeOf(sync.changes());
                 if (sync.source() == null) {
-                    takeAndAnswer(node, sync.changes(), member, sender);
+                    takeAndAnswer(node, sync, sync.changes(), member, sender);
                     return;
                 }
                 after(FETCH_MILLIS, () -> {
@@ -281,12 +281,17 @@ final class Simulation {
                             ? source.feed.since(node.link.state().version())
                             : List.of();
                     source.servedBytes += sizeOf(news);
-                    takeAndAnswer(node, news, member, sender);
+                    takeAndAnswer(node, sync, news, member, sender);
                 });
             });
         }
 
-        private void takeAndAnswer(Node node, List<byte[]> news, Member member, SimulatedController.Leader sender) {
+        private void takeAndAnswer(
+                Node node,
+                ControlProtocol.Sync sync,
+                List<byte[]> news,
+                Member member,
+                SimulatedController.Leader sender) {
             for (byte[] encoded : news) {
                 node.link.setState(node.feed.take(controller.decode(encoded), encoded));
             }
@@ -297,6 +302,7 @@ final class Simulation {
                     }
                 });
             }
+            node.link.renew(sync.runId(), sync.grant());
             Report report = node.link.report(nowMillis);
             node.receivedBytes += sizeOf(news);
             bytes += Records.toBytes(report).length;

@@ -96,7 +96,8 @@ class RelayTest {
                 Set.of(Member.Role.INGEST),
                 Member.State.UP,
                 false);
-        ControllerLink link = new ControllerLink(member, sockets.context().peers(), List.of("leader"), () -> 0);
+        ControllerLink link =
+                new ControllerLink(member, sockets.context().peers(), List.of("leader"), () -> 0, _ -> false);
         link.start(new CompletableFuture<>());
         opened.addAll(List.of(sockets, link));
         return new Node(sockets, member, link);

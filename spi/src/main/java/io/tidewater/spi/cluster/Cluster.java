@@ -1,7 +1,10 @@
 package io.tidewater.spi.cluster;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Problem;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +21,35 @@ public interface Cluster {
      */
     void subscribe(Consumer<ClusterState> listener);
 
+    /**
+     * Whether this node can prove that its definitions and keys are current, and so may serve clients: see
+     * {@link DefinitionsLease}. Ask after the request has arrived and before reading {@link #state}. It costs one volatile
+     * read and one of the clock. Replication, fencing, recovery and sealing never ask.
+     */
+    default boolean holdsLease() {
+        return state().incarnation() != 0;
+    }
+
+    /** Fails with UNAVAILABLE and outcome NOT_WRITTEN unless this node {@link #holdsLease}. */
+    default void requireLease() {
+        if (!holdsLease()) {
+            throw Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "This node cannot prove that its tables and keys are current; try again, or try another node")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .withRetryAfterMillis(250)
+                    .toException();
+        }
+    }
+
+    /**
+     * Completes once no node can serve a name, schema or key that had been changed or taken away by this version of
+     * {@link #state}. The calls that make such a change wait for that by themselves.
+     */
+    default CompletableFuture<Void> whenSettled(long version, Deadline deadline) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** A state with every change made before this call. It needs the controller's quorum. */
     CompletableFuture<ClusterState> refresh(Deadline deadline);
 
@@ -25,8 +57,8 @@ public interface Cluster {
     CompletableFuture<Void> createTable(TableDefinition table, Deadline deadline);
 
     /**
-     * Replaces a definition whose revision is one lower, as {@link #createTable} does. If it has changed meanwhile, this
-     * fails with UNAVAILABLE and outcome NOT_WRITTEN.
+     * Replaces a definition whose revision is one lower, and completes {@link #whenSettled}. If it has changed meanwhile,
+     * this fails with UNAVAILABLE and outcome NOT_WRITTEN.
      */
     CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline);
 

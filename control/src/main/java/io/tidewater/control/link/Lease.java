@@ -1,0 +1,52 @@
+package io.tidewater.control.link;
+
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.protocol.ControlProtocol.Grant;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.spi.cluster.DefinitionsLease;
+import org.jspecify.annotations.Nullable;
+
+/** Until when a node may serve clients on its definitions. It does no I/O. Its owner guards all but {@link #isHeld}. */
+public final class Lease {
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private volatile long untilMillis = NEVER;
+    private long incarnation;
+    private boolean ended;
+
+    /** A grant for a state that this node does not have yet. */
+    private @Nullable Grant early;
+
+    public boolean isHeld(long nowMillis) {
+        return nowMillis < untilMillis;
+    }
+
+    /** Whether the usual renewals have failed to come. */
+    public boolean isShort(long nowMillis) {
+        return !ended && !isHeld(nowMillis + DefinitionsLease.MILLIS - Timing.LEASE_OVERDUE_MILLIS);
+    }
+
+    /** Takes a grant from the controller or the store. It counts once the node serves a state that is as new. */
+    void offer(Grant grant, ControlState served) {
+        early = grant;
+        follow(served);
+    }
+
+    /** Call it once clients are served from this state, and not before. */
+    void follow(ControlState served) {
+        if (served.incarnation() != incarnation) {
+            incarnation = served.incarnation();
+            untilMillis = NEVER;
+        }
+        if (!ended && early != null && early.incarnation() == incarnation && early.version() <= served.version()) {
+            untilMillis = Math.max(untilMillis, early.askedAtMillis() + DefinitionsLease.MILLIS);
+            early = null;
+        }
+    }
+
+    /** No grant counts from now on. */
+    void end() {
+        ended = true;
+        untilMillis = NEVER;
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidewater.control.store;
+
+import io.tidewater.control.leader.Timing;
+import io.tidewater.control.state.ControlState;
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Whether the store's record has exactly a state's definitions. It blocks, and fails if the store does not answer. */
+public final class RecordCheck implements Predicate<ControlState> {
+    private final RecordStore records;
+
+    public RecordCheck(ObjectStore store) {
+        records = new RecordStore(store);
+    }
+
+    @Override
+    public boolean test(ControlState state) {
+        return matches(
+                records.read(Deadline.afterMillis(Timing.STORE_READ_MILLIS)).record(), state);
+    }
+
+    /** The state's pending edit does not count: once the record has it, it may have taken effect elsewhere. */
+    public static boolean matches(ClusterRecord record, ControlState state) {
+        return record.incarnation() == state.incarnation()
+                && record.credentials().equals(state.credentials())
+                && Set.copyOf(record.tables())
+                        .equals(state.tables().values().stream()
+                                .map(TablePlacement::definition)
+                                .collect(Collectors.toSet()));
+    }
+}
