@@ -28,8 +28,7 @@ Query results and partial aggregates travel in the same layout. Types that a tab
 
 A write leaves out columns that hold only nulls. That came from thinking through a retry over HTTP across
 `ALTER TABLE ADD COLUMN`: the node would encode the same JSON with one more column, the checksum would differ, and an
-honest retry would get `SEQUENCE_REUSED`. Widening a column between a write and its retry still does that over HTTP. The
-outcome is an error and a status call settles it, so nothing is lost or doubled.
+honest retry would get `SEQUENCE_REUSED`. That was not enough: see [retries and levels](retries-and-levels.md).
 
 ## What went wrong
 

@@ -18,6 +18,7 @@ import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hands requests to the log's thread, as far as its queue allows. */
@@ -72,15 +74,24 @@ final class QueuedLogs implements PartitionLogs {
 
     @Override
     public CompletableFuture<WriteStatus> status(StatusRequest request) {
+        return ask(request, node::status);
+    }
+
+    @Override
+    public CompletableFuture<Original> recall(StatusRequest request) {
+        return ask(request, node::recall);
+    }
+
+    private <T> CompletableFuture<T> ask(StatusRequest request, BiConsumer<StatusRequest, Call<T>> question) {
         Problem problem = request.producer().isEmpty()
                 ? refusal(ErrorCode.INVALID_REQUEST, "A status call must name its producer")
                 : check(request.producer(), 2 * maxQueuedBytes);
         if (problem != null) {
             return CompletableFuture.failedFuture(problem.toException());
         }
-        Call<WriteStatus> call = call(request.timeoutMillis());
+        Call<T> call = call(request.timeoutMillis());
         thread.submitWrite(
-                () -> node.status(request, call),
+                () -> question.accept(request, call),
                 () -> call.refuse(stopped()),
                 0,
                 request.producer().hashCode());

@@ -103,6 +103,22 @@ class LogPartTest {
     }
 
     @Test
+    void aBatchHasItsOwnLevelHoweverManyFollowIt() {
+        writeAll("a", 0, 2);
+        cluster.seal("a", _ -> {});
+        writeAll("a", 2, 50);
+
+        assertThat(status("a", 0))
+                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(2 * ROWS)), 50, 0));
+        assertThat(status("a", 3))
+                .isEqualTo(new WriteStatus(true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0));
+        cluster.seal("a", _ -> {});
+        writeAll("a", 50, 90);
+        assertThat(status("a", 3).level()).isEqualTo(Level.DURABLE);
+        assertThat(status("a", 50).level()).isEqualTo(Level.REPLICATED);
+    }
+
+    @Test
     void refusesMalformedRequestsAndCarriesOn() {
         List<WriteRequest> malformed = List.of(
                 new WriteRequest(TABLE, 0, "p", -1, 0, Level.REPLICATED, 30_000, Batches.counting(0, 1)),

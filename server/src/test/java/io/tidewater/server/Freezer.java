@@ -11,6 +11,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,11 @@ final class Freezer implements Interposer {
             @Override
             public CompletableFuture<WriteStatus> status(StatusRequest request) {
                 return real.status(request);
+            }
+
+            @Override
+            public CompletableFuture<Original> recall(StatusRequest request) {
+                return real.recall(request);
             }
 
             @Override

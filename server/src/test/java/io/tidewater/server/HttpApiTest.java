@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpApiTest {
     private static final AtomicInteger TABLES = new AtomicInteger();
@@ -60,6 +62,67 @@ class HttpApiTest {
         cluster.write(1, table, "producer=p&sequence=0", "{\"id\":1,\"n\":8}").error(409, "SEQUENCE_REUSED");
         cluster.write(1, table, "producer=p&sequence=0", "{\"id\":1,\"n\":7000000000}")
                 .error(409, "SEQUENCE_REUSED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP COLUMN a",
+                "DROP COLUMN a;ADD COLUMN a BOOLEAN",
+                "DROP COLUMN a;ADD COLUMN a REAL",
+                "RENAME COLUMN id TO c;ADD COLUMN id BIGINT",
+                "RENAME COLUMN a TO t;RENAME COLUMN b TO a;RENAME COLUMN t TO b",
+                "ALTER COLUMN a TYPE DOUBLE;RENAME COLUMN b TO c"
+            })
+    void aRetryIsComparedUnderTheSchemaOfItsOriginal(String changes) {
+        String rows = "{\"id\":1,\"a\":0.1,\"b\":0.2}";
+        alter("ADD COLUMN a REAL;ADD COLUMN b REAL");
+        JsonNode first = cluster.write(0, table, "producer=p&sequence=0", rows).ok();
+        alter(changes);
+
+        JsonNode retry = cluster.write(1, table, "producer=p&sequence=0", rows).ok();
+        cluster.post(0, "/v1/tables/" + table + "/status", Map.of("producer", "p", "sequence", 1))
+                .ok();
+        JsonNode fencedCsv = cluster.send(cluster.request(2, "/v1/tables/" + table + "/rows?producer=p&sequence=0")
+                        .header("Content-Type", "text/csv")
+                        .POST(HttpRequest.BodyPublishers.ofString("b,a,id\n0.2,0.1,1\n")))
+                .ok();
+
+        assertThat(List.of(retry, fencedCsv)).allSatisfy(ack -> {
+            assertThat(ack.get("duplicate").asBoolean()).isTrue();
+            assertThat(ack.get("position")).isEqualTo(first.get("position"));
+        });
+    }
+
+    @Test
+    void anEarlierSchemaNeitherTakesNewRowsNorMakesOtherRowsARetry() {
+        alter("ADD COLUMN a INTEGER;ADD COLUMN b INTEGER;ADD COLUMN gone INTEGER;DROP COLUMN gone");
+        alter("RENAME COLUMN a TO t;RENAME COLUMN b TO a;RENAME COLUMN t TO b");
+        cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1,\"a\":2,\"b\":3}")
+                .ok();
+
+        cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1,\"a\":3,\"b\":2}")
+                .error(409, "SEQUENCE_REUSED");
+        cluster.write(0, table, "producer=p&sequence=1", "{\"id\":1,\"gone\":3}")
+                .error(400, "INVALID_ROW");
+    }
+
+    @Test
+    void aRetryThatIsTooOldToCompareIsNotBlamedForADroppedColumn() {
+        for (int sequence = 0; sequence <= 32; sequence++) {
+            cluster.write(0, table, "producer=p&sequence=" + sequence, "{\"id\":1,\"note\":\"x\"}")
+                    .ok();
+        }
+        alter("DROP COLUMN note");
+
+        cluster.write(0, table, "producer=p&sequence=0", "{\"id\":1,\"note\":\"x\"}")
+                .error(409, "ALREADY_WRITTEN");
+    }
+
+    private void alter(String changes) {
+        for (String change : changes.split(";", -1)) {
+            cluster.sql(0, "ALTER TABLE " + table + " " + change);
+        }
     }
 
     @Test

@@ -11,7 +11,7 @@ import java.util.Arrays;
  * A read-only view of rows in columns. Numbers are little-endian.
  *
  * <pre>
- * u8 version (1) | u8 0 | u16 columns | i32 rows
+ * u8 version (1) | u8 stamp | u16 columns | i32 rows
  * for each column:  i32 field ID | u8 kind | u8 has nulls | u8 precision | u8 scale | i32 offset of its body
  * each body, at a multiple of 8:
  *   if it has nulls: one bit for each row (1 is present), in 64-bit words
@@ -87,6 +87,11 @@ public final class ColumnBatch {
                 : PLAIN_TYPES[kind];
         boolean hasNulls = bytes.get(ValueLayout.JAVA_BYTE, entry + 5) != 0;
         return new ColumnVector(bytes, type, rowCount(), hasNulls, bytes.get(INT, entry + 8));
+    }
+
+    /** Sets a byte that only the checksum reads. It is for the maker of a batch, before anyone else has seen it. */
+    public void stamp(int value) {
+        bytes.set(ValueLayout.JAVA_BYTE, 1, (byte) value);
     }
 
     /** CRC32C of the bytes, by which a retry is told from other rows under the same sequence. */

@@ -21,6 +21,7 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.node.Metrics;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -47,6 +48,7 @@ public final class LogNode {
     private final Trimmer trimmer;
     private final Admission admission;
     private final Sequencer sequencer;
+    private final BatchSearches searches;
     private final Lobby lobby;
     private final Map<String, Upstream> upstreams = new TreeMap<>();
 
@@ -77,7 +79,8 @@ public final class LogNode {
         recoveries = new Recoveries(local, partitions, leaders);
         trimmer = new Trimmer(wal, backlog, limits.backlogBytes(), limits.windowBytes(), limits.segmentBytes());
         admission = new Admission(local, leaders, trimmer, metrics);
-        sequencer = new Sequencer(local, admission, metrics);
+        searches = new BatchSearches(local);
+        sequencer = new Sequencer(local, admission, searches, metrics);
         lobby = new Lobby(local);
         tickedMillis = local.now();
         upkeepMillis = tickedMillis;
@@ -161,13 +164,17 @@ public final class LogNode {
     }
 
     public void status(StatusRequest request, Call<WriteStatus> call) {
-        Table table = partitions.table(request.tableId());
-        int partition = table == null
-                ? 0
-                : PartitionId.ofProducer(ProducerNames.idOf(request.producer()), table.partitions.length);
-        Leadership leadership = serving(request.tableId(), partition, call, true);
+        Leadership leadership = serving(request, call);
         if (leadership != null) {
             sequencer.status(leadership, request, call);
+        }
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#recall}. */
+    public void recall(StatusRequest request, Call<Original> call) {
+        Leadership leadership = serving(request, call);
+        if (leadership != null) {
+            sequencer.recall(leadership, request, call);
         }
     }
 
@@ -226,6 +233,7 @@ public final class LogNode {
     public void stop() {
         partitions.all().forEach(Partition::stopLeading);
         lobby.abandon();
+        searches.abandon();
     }
 
     /** To be called every {@link Timing#TICK_MILLIS}. */
@@ -243,6 +251,7 @@ public final class LogNode {
             return;
         }
         leaders.tick(now);
+        searches.tick();
         recoveries.wake();
         trimmer.step(partitions.replicas());
         load = admission.tick(now);
@@ -263,6 +272,7 @@ public final class LogNode {
         return local.wal().end() == seenWalEnd
                 && tickedMillis - writtenMillis > Timing.SILENCE_MILLIS
                 && recoveries.isIdle()
+                && searches.isIdle()
                 && leaders.isIdle();
     }
 
@@ -314,6 +324,14 @@ public final class LogNode {
             upstreams.put(nodeId, known);
         }
         return known;
+    }
+
+    private @Nullable Leadership serving(StatusRequest request, Call<?> call) {
+        Table table = partitions.table(request.tableId());
+        int partition = table == null
+                ? 0
+                : PartitionId.ofProducer(ProducerNames.idOf(request.producer()), table.partitions.length);
+        return serving(request.tableId(), partition, call, true);
     }
 
     /** Refuses the call if it returns null. */

@@ -17,8 +17,11 @@ import io.tidewater.log.replica.LogRecord.Origin;
 import io.tidewater.log.replica.Producer;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.node.Metrics;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +38,12 @@ final class Sequencer {
 
     private final Local local;
     private final Admission admission;
+    private final BatchSearches searches;
     private final LongAdder rowsWritten;
     private final LongAdder duplicates;
 
-    Sequencer(Local local, Admission admission, Metrics metrics) {
+    Sequencer(Local local, Admission admission, BatchSearches searches, Metrics metrics) {
+        this.searches = searches;
         this.local = local;
         this.admission = admission;
         this.rowsWritten = metrics.counter("log_rows_total", "Rows that this node has sequenced as leader");
@@ -62,7 +67,9 @@ final class Sequencer {
             duplicates.increment();
             acknowledge(leadership, request, producer.positionCovering(request.sequence()), true, call);
         } else {
-            Problem conflict = conflict(request, producer).withOutcome(Outcome.NOT_WRITTEN);
+            Problem conflict = conflict(
+                            leadership, request.producer(), request.sequence(), request.generation(), producer)
+                    .withOutcome(Outcome.NOT_WRITTEN);
             if (conflict.code() == ErrorCode.SEQUENCE_GAP && !hasLease(leadership)) {
                 call.refuse(admission.noQuorum());
             } else {
@@ -81,10 +88,7 @@ final class Sequencer {
         } else if (isOneTooMany(leadership, producer)) {
             call.refuse(tooManyProducers(request.producer()));
         } else if (request.sequence() < producer.nextSequence()) {
-            Token token = token(leadership, producer.positionCovering(request.sequence()));
-            WriteStatus written =
-                    new WriteStatus(true, Level.REPLICATED, token, producer.nextSequence(), producer.generation());
-            hold(leadership, writer.lastRecord, call, written, null, false);
+            reportWritten(leadership, writer, request, call);
         } else {
             Problem problem = fenced < producer.generation()
                     ? (hasLease(leadership) ? null : admission.noQuorum())
@@ -95,6 +99,24 @@ final class Sequencer {
                 WriteStatus free = new WriteStatus(false, null, null, producer.nextSequence(), producer.generation());
                 hold(leadership, writer.lastRecord, call, free, null, false);
             }
+        }
+        leadership.forgetIfIdle(request.producer(), writer);
+    }
+
+    void recall(Leadership leadership, StatusRequest request, Call<Original> call) {
+        Writer writer = leadership.writer(request.producer());
+        Producer producer = writer.producer;
+        long sequence = request.sequence();
+        if (producer.remembers(sequence)) {
+            hold(leadership, writer.lastRecord, call, producer.original(sequence), null, false);
+        } else if (sequence < producer.nextSequence()) {
+            int generation = Objects.requireNonNullElse(request.generation(), producer.generation());
+            Problem tooOld = conflict(leadership, request.producer(), sequence, generation, producer);
+            hold(leadership, writer.lastRecord, call, null, tooOld.withOutcome(Outcome.NOT_WRITTEN), false);
+        } else if (hasLease(leadership)) {
+            call.answer().complete(Original.NONE);
+        } else {
+            call.refuse(admission.noQuorum());
         }
         leadership.forgetIfIdle(request.producer(), writer);
     }
@@ -123,6 +145,24 @@ final class Sequencer {
             call.answer().complete(null);
         } else {
             hold(leadership, replica.numberHolding(position), call, null, null, false);
+        }
+    }
+
+    /** The level must not depend on later batches, or it would fall when this one is forgotten, and never rise again. */
+    private void reportWritten(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
+        Producer producer = writer.producer;
+        Replica replica = leadership.partition.replica;
+        LongConsumer report = position -> {
+            Level level = position <= replica.durablePosition() ? Level.DURABLE : Level.REPLICATED;
+            WriteStatus written = new WriteStatus(
+                    true, level, token(leadership, position), producer.nextSequence(), producer.generation());
+            hold(leadership, writer.lastRecord, call, written, null, false);
+        };
+        long covering = producer.positionCovering(request.sequence());
+        if (producer.remembers(request.sequence()) || covering <= replica.durablePosition()) {
+            report.accept(covering);
+        } else {
+            searches.find(leadership, request.producer(), request.sequence(), call, report);
         }
     }
 
@@ -186,29 +226,29 @@ final class Sequencer {
     }
 
     /** Why a write is neither the next nor a duplicate. An old generation comes first: its rows may never have landed. */
-    private static Problem conflict(WriteRequest request, Producer producer) {
-        String write =
-                "Sequence %d of producer '%s' ".formatted(request.sequence(), ProducerNames.idOf(request.producer()));
+    private static Problem conflict(
+            Leadership leadership, String name, long sequence, int generation, Producer producer) {
+        String write = "Sequence %d of producer '%s' ".formatted(sequence, ProducerNames.idOf(name));
         long next = producer.nextSequence();
-        if (request.generation() < producer.generation()) {
+        if (generation < producer.generation()) {
             String why = "has generation %d, but a status call has raised that to %d"
-                    .formatted(request.generation(), producer.generation());
+                    .formatted(generation, producer.generation());
             return Problem.of(ErrorCode.FENCED, write + why)
                     .withGeneration(producer.generation())
                     .withNextSequence(next);
         }
-        if (request.sequence() > next) {
+        if (sequence > next) {
             return Problem.of(ErrorCode.SEQUENCE_GAP, write + "leaves a gap: the next is " + next)
                     .withNextSequence(next);
         }
-        if (producer.remembers(request.sequence())) {
+        if (producer.remembers(sequence)) {
             return Problem.of(ErrorCode.SEQUENCE_REUSED, write + "was written with other rows; the next is " + next)
                     .withNextSequence(next);
         }
-        long covering = producer.positionCovering(request.sequence());
+        long covering = producer.positionCovering(sequence);
         return Problem.of(ErrorCode.ALREADY_WRITTEN, write + "was written too long ago to compare; the next is " + next)
                 .withNextSequence(next)
-                .withToken(Token.of(request.tableId(), request.partition(), covering));
+                .withToken(token(leadership, covering));
     }
 
     private <T> void hold(

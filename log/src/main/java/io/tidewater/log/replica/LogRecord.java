@@ -87,10 +87,14 @@ public record LogRecord(MemorySegment bytes) {
         return bytes.get(LONG, 40);
     }
 
+    public long sequence() {
+        return bytes.get(LONG, 48);
+    }
+
     public Origin origin() {
         byte[] producer = new byte[producerBytes()];
         MemorySegment.copy(bytes, JAVA_BYTE, FIXED_BYTES, producer, 0, producer.length);
-        return new Origin(new String(producer, UTF_8), bytes.get(LONG, 48), bytes.get(INT, 56), bytes.get(INT, 60));
+        return new Origin(new String(producer, UTF_8), sequence(), bytes.get(INT, 56), bytes.get(INT, 60));
     }
 
     public ColumnBatch batch() {

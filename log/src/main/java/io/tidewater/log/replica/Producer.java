@@ -2,6 +2,7 @@ package io.tidewater.log.replica;
 
 import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
 
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.ProducerState;
 import java.util.Arrays;
 
@@ -46,6 +47,12 @@ public final class Producer {
     public boolean matches(long sequence, int rows, int checksum) {
         int slot = slot(sequence);
         return batches[slot + 1] == rows && (int) batches[slot + 2] == checksum;
+    }
+
+    /** For a sequence that is remembered. */
+    public Original original(long sequence) {
+        int slot = slot(sequence);
+        return new Original(batches[slot], (int) batches[slot + 1], (int) batches[slot + 2]);
     }
 
     public void wrote(LogRecord.Origin origin, long position, long rows) {

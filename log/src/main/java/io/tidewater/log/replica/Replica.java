@@ -72,6 +72,10 @@ public final class Replica {
         return durable;
     }
 
+    public long durablePosition() {
+        return index.position(durable);
+    }
+
     public long committedNumber() {
         return committed;
     }
@@ -144,6 +148,11 @@ public final class Replica {
         return new LogRecord(wal.readVerified(index.location(number), index.sizeBytes(number)));
     }
 
+    /** For a look at a record's head, which does not pay for the checksum of its rows. */
+    public LogRecord peek(long number) {
+        return new LogRecord(wal.read(index.location(number), index.sizeBytes(number)));
+    }
+
     /** For another node, which then needs the records after {@link #durableNumber}. */
     public Snapshot snapshot() {
         return snapshot(0);
@@ -212,11 +221,11 @@ public final class Replica {
             return;
         }
         for (long number = committed + 1; number <= through; number++) {
-            MemorySegment bytes = wal.read(index.location(number), index.sizeBytes(number));
+            LogRecord record = peek(number);
             if (number > ledger.to().recordNumber()) {
-                ledger.apply(new LogRecord(bytes));
+                ledger.apply(record);
             }
-            uncommittedBytes -= bytes.byteSize();
+            uncommittedBytes -= record.sizeBytes();
         }
         synchronized (this) {
             committed = through;

@@ -4,15 +4,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
-import io.tidewater.core.Outcome;
-import io.tidewater.core.PartitionId;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.StatusRequest;
-import io.tidewater.core.protocol.WriteAck;
-import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.Stages;
@@ -22,6 +16,7 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
+import io.tidewater.server.write.NamedRows;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
@@ -29,15 +24,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 
 /** Writes, status calls, and what a writer needs to know of a table. */
 public final class WriteEndpoints {
     /** Decoding a body larger than this would hold a virtual thread's carrier for too long. */
     private static final int SMALL_BODY_BYTES = 64 << 10;
-
-    private record Decoded(TableDefinition table, ColumnBatch batch) {}
 
     private final Services services;
 
@@ -69,17 +60,16 @@ public final class WriteEndpoints {
     }
 
     private void write(Exchange exchange, List<String> names) {
-        CompletableFuture<WriteAck> ack;
+        NamedWrite write;
         try {
-            ack = start(exchange, names.getFirst());
+            write = parse(exchange, names.getFirst());
         } catch (RuntimeException e) {
-            TidewaterException cause = TidewaterException.from(e);
-            throw new TidewaterException(cause.problem().withOutcome(Outcome.NOT_WRITTEN), cause);
+            throw NamedWrite.notWritten(e);
         }
-        Json.send(exchange, 200, Json.ack(ack.join()));
+        Json.send(exchange, 200, Json.ack(write.run()));
     }
 
-    private CompletableFuture<WriteAck> start(Exchange exchange, String tableName) {
+    private NamedWrite parse(Exchange exchange, String tableName) {
         Arguments arguments = Arguments.ofQuery(exchange, "producer", "sequence", "level", "generation", "table_id");
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
@@ -94,75 +84,11 @@ public final class WriteEndpoints {
                 .byNameOrId(tableName, arguments.tableId(), deadline)
                 .join();
         exchange.access().require(Access.Right.WRITE, placement.definition());
-        Decoded decoded = decodeAsLatest(exchange, placement.definition(), deadline);
-        TableDefinition table = decoded.table();
-        int partition = producer.isEmpty()
-                ? services.writes().anyPartition(placement)
-                : PartitionId.ofProducer(producer, table.partitionCount());
-        Function<ColumnBatch, CompletableFuture<WriteAck>> send = rows -> services.writes()
-                .write(
-                        table,
-                        new WriteRequest(
-                                table.id(),
-                                partition,
-                                producer,
-                                sequence,
-                                generation,
-                                level,
-                                deadline.remainingMillis(),
-                                rows),
-                        exchange.access());
-        return send.apply(decoded.batch())
-                .exceptionallyCompose(
-                        failure -> TidewaterException.from(failure).code() == ErrorCode.SEQUENCE_REUSED
-                                ? CompletableFuture.supplyAsync(
-                                        () -> retryWithEarlierTypes(exchange, table, send, failure),
-                                        Thread::startVirtualThread)
-                                : CompletableFuture.failedFuture(failure));
-    }
-
-    /** A retry has other bytes than its original if a column was widened between them. */
-    private WriteAck retryWithEarlierTypes(
-            Exchange exchange,
-            TableDefinition table,
-            Function<ColumnBatch, CompletableFuture<WriteAck>> send,
-            Throwable reused) {
-        for (int version = table.schema().version() - 1; version >= 1; version--) {
-            Schema later = table.schema(version + 1);
-            if (table.schema(version).columns().stream()
-                    .anyMatch(column -> later.find(column.fieldId())
-                            .filter(changed -> !changed.type().equals(column.type()))
-                            .isPresent())) {
-                try {
-                    return send.apply(decode(exchange, table.schema(version))).join();
-                } catch (CompletionException e) {
-                    ErrorCode code = TidewaterException.from(e).code();
-                    if (code != ErrorCode.SEQUENCE_REUSED && code != ErrorCode.INVALID_ROW) {
-                        throw e;
-                    }
-                }
-            }
-        }
-        throw TidewaterException.from(reused);
-    }
-
-    /** This node may have missed an ALTER TABLE, so it asks the controller before it blames a row. */
-    private Decoded decodeAsLatest(Exchange exchange, TableDefinition known, Deadline deadline) {
-        try {
-            return new Decoded(known, decode(exchange, known.schema()));
-        } catch (CompletionException e) {
-            if (TidewaterException.from(e).code() != ErrorCode.INVALID_ROW) {
-                throw e;
-            }
-            TableDefinition latest = services.tables()
-                    .withSchema(known.id(), known.schema().version() + 1, deadline)
-                    .join()
-                    .definition();
-            if (latest.schema().version() == known.schema().version()) {
-                throw e;
-            }
-            return new Decoded(latest, decode(exchange, latest.schema()));
-        }
+        return new NamedWrite(
+                services,
+                placement,
+                new NamedWrite.Terms(producer, sequence, generation, level, exchange.access(), deadline),
+                new NamedRows(schema -> decode(exchange, schema)));
     }
 
     private ColumnBatch decode(Exchange exchange, Schema schema) {

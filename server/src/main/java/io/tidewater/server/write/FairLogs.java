@@ -15,6 +15,7 @@ import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
@@ -90,6 +91,11 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     @Override
     public CompletableFuture<WriteStatus> status(StatusRequest request) {
         return logs.status(request);
+    }
+
+    @Override
+    public CompletableFuture<Original> recall(StatusRequest request) {
+        return logs.recall(request);
     }
 
     @Override

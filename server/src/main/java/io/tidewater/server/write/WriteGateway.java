@@ -6,6 +6,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.ProducerNames;
 import io.tidewater.core.TidewaterException;
@@ -23,6 +24,8 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
@@ -45,10 +48,16 @@ public final class WriteGateway implements RowWriter {
     /** How long a replaced leader is given to answer a write that cannot be sent again. */
     private static final long HANDOVER_MILLIS = 1_000;
 
+    /** How long a status call waits for the store, which it can do without. */
+    private static final long CATALOG_MILLIS = 1_000;
+
     private static final Method<ForwardedWrite, WriteAck> FORWARD =
             new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC);
     private static final Method<StatusRequest, WriteStatus> FORWARD_STATUS =
             Method.of(711, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
+
+    private static final Method<StatusRequest, Original> FORWARD_RECALL =
+            Method.of(712, "recall", Method.Lane.CONTROL, StatusRequest.class, Original.class);
 
     private final NodeContext node;
     private final Cluster cluster;
@@ -71,7 +80,11 @@ public final class WriteGateway implements RowWriter {
         this.router = router;
         this.stages = stages;
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
-        node.peers().serve(FORWARD_STATUS, (request, _) -> logs.status(request).thenApply(this::withLevel));
+        node.peers()
+                .serve(
+                        FORWARD_STATUS,
+                        (request, _) -> logs.status(request).thenCompose(status -> withLevel(status, request)));
+        node.peers().serve(FORWARD_RECALL, (request, _) -> logs.recall(request));
     }
 
     /** For a client that routes its own writes. It fails with NOT_LEADER unless this node leads the partition. */
@@ -121,6 +134,16 @@ public final class WriteGateway implements RowWriter {
     }
 
     public CompletableFuture<WriteStatus> status(TableDefinition table, StatusRequest request, Access access) {
+        return askLeader(FORWARD_STATUS, table, request, access);
+    }
+
+    /** See {@link PartitionLogs#recall}. */
+    public CompletableFuture<Original> recall(TableDefinition table, StatusRequest request, Access access) {
+        return askLeader(FORWARD_RECALL, table, request, access);
+    }
+
+    private <T> CompletableFuture<T> askLeader(
+            Method<StatusRequest, T> method, TableDefinition table, StatusRequest request, Access access) {
         access.require(Access.Right.WRITE, table);
         if (request.producer().isEmpty()) {
             throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A status call needs a producer");
@@ -128,15 +151,15 @@ public final class WriteGateway implements RowWriter {
         verifyProducer(request.producer(), request.sequence(), Objects.requireNonNullElse(request.generation(), 0));
         Deadline deadline = Deadline.afterMillis(request.timeoutMillis());
         int partition = PartitionId.ofProducer(request.producer(), table.partitionCount());
-        Settlement settlement = new Settlement(request, access.principal(), deadline);
+        Question<T> question = new Question<>(method, request, access.principal(), deadline);
         return router.ask(
                         table.id(),
                         List.of(partition),
                         Integer::intValue,
                         deadline,
-                        (nodeId, _) -> settlement.ask(nodeId))
+                        (nodeId, _) -> question.ask(nodeId))
                 .thenApply(missing -> {
-                    WriteStatus answer = settlement.answer;
+                    T answer = question.answer;
                     if (answer == null) {
                         throw router.unreachable(table.id(), missing);
                     }
@@ -150,7 +173,29 @@ public final class WriteGateway implements RowWriter {
                 .orElseGet(() -> logs.append(write.request()));
     }
 
-    private WriteStatus withLevel(WriteStatus status) {
+    /** An earlier leader may have reported a batch as durable before this node heard so. Then the store knows. */
+    private CompletableFuture<WriteStatus> withLevel(WriteStatus status, StatusRequest request) {
+        WriteStatus known = withKnownLevel(status);
+        if (known.level() != Level.REPLICATED || catalog.isStoreDown() || !isOfEarlierEpoch(known)) {
+            return CompletableFuture.completedFuture(known);
+        }
+        Deadline deadline = Deadline.afterMillis(Math.min(CATALOG_MILLIS, request.timeoutMillis() / 2));
+        return catalog.pinCurrent(request.tableId(), deadline)
+                .thenAccept(TableVersion::close)
+                .handle((_, _) -> withKnownLevel(status));
+    }
+
+    private boolean isOfEarlierEpoch(WriteStatus status) {
+        Token.Mark mark = Objects.requireNonNull(status.token()).marks().getFirst();
+        return Position.epoch(mark.position())
+                < cluster.state()
+                        .table(mark.tableId())
+                        .assignments()
+                        .get(mark.partition())
+                        .epoch();
+    }
+
+    private WriteStatus withKnownLevel(WriteStatus status) {
         Token token = status.token();
         boolean durable = token != null
                 && token.allMarks().allMatch(mark -> {
@@ -162,7 +207,8 @@ public final class WriteGateway implements RowWriter {
                 : status;
     }
 
-    private CompletableFuture<WriteAck> reachLevel(WriteAck ack, Level level, Deadline deadline) {
+    /** Follows a written batch to a level. */
+    public CompletableFuture<WriteAck> reachLevel(WriteAck ack, Level level, Deadline deadline) {
         if (ack.level().reaches(level)) {
             return CompletableFuture.completedFuture(ack);
         }
@@ -294,14 +340,16 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
-    /** One status call on its way to the leader. */
-    private final class Settlement {
+    /** One question about a producer on its way to the leader. */
+    private final class Question<T> {
+        private final Method<StatusRequest, T> method;
         private final StatusRequest request;
         private final String principal;
         private final Deadline deadline;
-        private volatile @Nullable WriteStatus answer;
+        private volatile @Nullable T answer;
 
-        Settlement(StatusRequest request, String principal, Deadline deadline) {
+        Question(Method<StatusRequest, T> method, StatusRequest request, String principal, Deadline deadline) {
+            this.method = method;
             this.principal = principal;
             this.request = request;
             this.deadline = deadline;
@@ -315,7 +363,7 @@ public final class WriteGateway implements RowWriter {
                     request.generation(),
                     deadline.remainingMillis());
             return node.peers()
-                    .call(nodeId, FORWARD_STATUS, timed, deadline.remainingMillis())
+                    .call(nodeId, method, timed, deadline.remainingMillis())
                     .thenApply(status -> {
                         answer = status;
                         return List.of();

@@ -17,6 +17,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
@@ -114,6 +115,11 @@ class FairLogsTest implements PartitionLogs {
 
     @Override
     public CompletableFuture<WriteStatus> status(StatusRequest request) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Original> recall(StatusRequest request) {
         throw new UnsupportedOperationException();
     }
 

@@ -22,8 +22,11 @@ public interface PartitionLogs {
      */
     CompletableFuture<WriteAck> append(WriteRequest request);
 
-    /** Settles a write. A written one is reported as replicated. */
+    /** Settles a write. A written one is reported as durable if the log has heard so, and otherwise as replicated. */
     CompletableFuture<WriteStatus> status(StatusRequest request);
+
+    /** Looks a sequence up and fences nothing. It fails as a write would if the batch is too old to compare. */
+    CompletableFuture<Original> recall(StatusRequest request);
 
     /** The partitions of a table whose figures this node can prove now, in order. */
     CompletableFuture<List<LedPartition>> prove(long tableId);

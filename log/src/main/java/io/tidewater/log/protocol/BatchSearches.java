@@ -1,0 +1,113 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
+import io.tidewater.log.replica.LogRecord;
+import io.tidewater.log.replica.Replica;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongConsumer;
+
+/**
+ * Finds batches that their producers no longer remember. Such a batch is either among the records that are not durable
+ * yet, or durable. Those records may be millions, so only a few thousand are looked at in each tick.
+ */
+final class BatchSearches {
+    private static final int RECORDS_PER_TICK = 16_384;
+    private static final int MAX_WAITING = 4_096;
+
+    private final Local local;
+    private final Deque<Search> waiting = new ArrayDeque<>();
+    private int recordsLeft = RECORDS_PER_TICK;
+
+    BatchSearches(Local local) {
+        this.local = local;
+    }
+
+    /** {@code found} hears the batch's position, or the durable end if it lies before that. Otherwise the call is refused. */
+    void find(Leadership leadership, String producer, long sequence, Call<?> call, LongConsumer found) {
+        if (waiting.size() >= MAX_WAITING) {
+            call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .withRetryAfterMillis(Timing.SILENCE_MILLIS));
+            return;
+        }
+        waiting.addLast(new Search(leadership, producer, sequence, call, found));
+        advance();
+    }
+
+    void tick() {
+        recordsLeft = RECORDS_PER_TICK;
+        waiting.removeIf(Search::giveUpIfMoot);
+        advance();
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty();
+    }
+
+    /** For when no partition is led any more. */
+    void abandon() {
+        waiting.removeIf(Search::giveUpIfMoot);
+    }
+
+    private void advance() {
+        while (recordsLeft > 0 && !waiting.isEmpty()) {
+            Search search = waiting.removeFirst();
+            if (!search.giveUpIfMoot() && !search.advance()) {
+                waiting.addLast(search);
+            }
+        }
+    }
+
+    private final class Search {
+        private final Leadership leadership;
+        private final String producer;
+        private final long sequence;
+        private final Call<?> call;
+        private final LongConsumer found;
+        private long number;
+
+        Search(Leadership leadership, String producer, long sequence, Call<?> call, LongConsumer found) {
+            this.leadership = leadership;
+            this.producer = producer;
+            this.sequence = sequence;
+            this.call = call;
+            this.found = found;
+        }
+
+        boolean giveUpIfMoot() {
+            if (!leadership.isServing()) {
+                call.refuse(LogNode.notLeader(
+                        local.nodeId(), leadership.partition.id().partition()));
+            } else if (local.now() >= call.deadlineMillis()) {
+                call.refuse(Problem.of(ErrorCode.TIMEOUT, "The batch is written, but was not found in time"));
+            }
+            return call.answer().isDone();
+        }
+
+        /** Whether it has ended. */
+        boolean advance() {
+            Replica replica = leadership.partition.replica;
+            number = Math.max(number, replica.durableNumber());
+            while (number < replica.lastNumber()) {
+                if (recordsLeft-- <= 0) {
+                    return false;
+                }
+                LogRecord record = replica.peek(++number);
+                if (record.kind() == LogRecord.Kind.ROWS
+                        && record.sequence() >= sequence
+                        && record.origin().producer().equals(producer)) {
+                    if (record.sequence() > sequence) {
+                        break;
+                    }
+                    found.accept(record.position());
+                    return true;
+                }
+            }
+            found.accept(replica.durablePosition());
+            return true;
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.tidewater.server.api;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.PartitionId;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.server.service.Services;
+import io.tidewater.server.write.NamedRows;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.Original;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One write of rows whose columns go by name. They are only ever written under the latest schema. But before they or their
+ * sequence are blamed, they are compared with the batch that holds the sequence, under the schema that it had.
+ */
+final class NamedWrite {
+    /** The producer is empty for a write without one. */
+    record Terms(String producer, long sequence, int generation, Level level, Access access, Deadline deadline) {}
+
+    private final Services services;
+    private final Terms terms;
+    private final NamedRows rows;
+    private final int partition;
+    private TableDefinition table;
+
+    NamedWrite(Services services, TablePlacement placement, Terms terms, NamedRows rows) {
+        this.services = services;
+        this.terms = terms;
+        this.rows = rows;
+        this.table = placement.definition();
+        this.partition = terms.producer().isEmpty()
+                ? services.writes().anyPartition(placement)
+                : PartitionId.ofProducer(terms.producer(), table.partitionCount());
+    }
+
+    static TidewaterException notWritten(RuntimeException failure) {
+        return withOutcome(failure, Outcome.NOT_WRITTEN);
+    }
+
+    /** Blocks until the rows have reached their level. */
+    WriteAck run() {
+        TidewaterException refusal;
+        try {
+            return start().join();
+        } catch (RuntimeException e) {
+            refusal = TidewaterException.from(e);
+        }
+        Original original;
+        try {
+            original = mayBeRetry(refusal.code()) ? findOriginal() : Original.NONE;
+        } catch (RuntimeException e) {
+            throw withOutcome(
+                    e, refusal.problem().outcome() == Outcome.UNKNOWN ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN);
+        }
+        if (original.equals(Original.NONE)) {
+            throw refusal;
+        }
+        WriteAck ack =
+                new WriteAck(Level.REPLICATED, table.id(), partition, original.position(), original.rows(), true);
+        return services.writes()
+                .reachLevel(ack, terms.level(), terms.deadline())
+                .join();
+    }
+
+    private CompletableFuture<WriteAck> start() {
+        try {
+            try {
+                return send();
+            } catch (RuntimeException e) {
+                if (TidewaterException.from(e).code() != ErrorCode.INVALID_ROW || !learnLaterSchema()) {
+                    throw e;
+                }
+                return send();
+            }
+        } catch (RuntimeException e) {
+            throw notWritten(e);
+        }
+    }
+
+    private CompletableFuture<WriteAck> send() {
+        var batch = rows.under(table.schema());
+        WriteRequest request = new WriteRequest(
+                table.id(),
+                partition,
+                terms.producer(),
+                terms.sequence(),
+                terms.generation(),
+                terms.level(),
+                terms.deadline().remainingMillis(),
+                batch);
+        return services.writes().write(table, request, terms.access());
+    }
+
+    private boolean mayBeRetry(ErrorCode code) {
+        return code == ErrorCode.SEQUENCE_REUSED
+                || code == ErrorCode.FENCED
+                || (NamedRows.blamesRows(code)
+                        && !terms.producer().isEmpty()
+                        && table.schema().version() > 1);
+    }
+
+    /** The batch that these rows repeat, if there is one. */
+    private Original findOriginal() {
+        StatusRequest request = new StatusRequest(
+                table.id(),
+                terms.producer(),
+                terms.sequence(),
+                terms.generation(),
+                terms.deadline().remainingMillis());
+        Original original =
+                services.writes().recall(table, request, terms.access()).join();
+        if (original.equals(Original.NONE)) {
+            return original;
+        }
+        int known = table.schema().version();
+        return repeats(original, 1) || (learnLaterSchema() && repeats(original, known + 1)) ? original : Original.NONE;
+    }
+
+    private boolean repeats(Original original, int oldestVersion) {
+        for (int version = table.schema().version(); version >= oldestVersion; version--) {
+            if (terms.deadline().hasPassed()) {
+                throw new TidewaterException(
+                        ErrorCode.TIMEOUT, "The rows were not compared in time with those that hold their sequence");
+            }
+            if (rows.repeat(original, table, version)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** This node may have missed an ALTER TABLE, so it asks the controller before it blames the client. */
+    private boolean learnLaterSchema() {
+        int known = table.schema().version();
+        table = services.tables()
+                .withSchema(table.id(), known + 1, terms.deadline())
+                .join()
+                .definition();
+        return table.schema().version() > known;
+    }
+
+    private static TidewaterException withOutcome(RuntimeException failure, Outcome outcome) {
+        TidewaterException cause = TidewaterException.from(failure);
+        return new TidewaterException(cause.problem().withOutcome(outcome), cause);
+    }
+}

@@ -1,0 +1,63 @@
+package io.tidewater.server.write;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.log.Original;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.function.Function;
+
+/**
+ * The body of a write whose columns go by name, so that each version of the schema makes another batch of it. A batch is
+ * stamped with the version that made it. The checksum that the log remembers then tells under which one a retry counts.
+ */
+public final class NamedRows {
+    private static final int MAX_STAMP = 255;
+
+    private final Function<Schema, ColumnBatch> decoder;
+
+    public NamedRows(Function<Schema, ColumnBatch> decoder) {
+        this.decoder = decoder;
+    }
+
+    /** Whether a body that failed so may pass under another schema. */
+    public static boolean blamesRows(ErrorCode code) {
+        return code == ErrorCode.INVALID_ROW || code == ErrorCode.TOO_LARGE;
+    }
+
+    public ColumnBatch under(Schema schema) {
+        ColumnBatch batch = decoder.apply(schema);
+        batch.stamp(stampOf(schema));
+        return batch;
+    }
+
+    /**
+     * Whether these are the original's rows, under one version of the schema. Under the latest, the original may have been
+     * written with any: its sender may have followed a rename. Releases before 0.3.0 and native clients stamp nothing.
+     */
+    public boolean repeat(Original original, TableDefinition table, int version) {
+        ColumnBatch batch;
+        try {
+            batch = decoder.apply(table.schema(version));
+        } catch (RuntimeException e) {
+            if (blamesRows(TidewaterException.from(e).code())) {
+                return false;
+            }
+            throw e;
+        }
+        int own = stampOf(table.schema(version));
+        int step = version == table.schema().version() ? 1 : Math.max(1, own);
+        for (int stamp = own; stamp >= 0 && batch.rowCount() == original.rows(); stamp -= step) {
+            batch.stamp(stamp);
+            if (batch.checksum() == original.checksum()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int stampOf(Schema schema) {
+        return Math.min(schema.version() - 1, MAX_STAMP);
+    }
+}
