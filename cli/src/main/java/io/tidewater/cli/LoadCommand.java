@@ -69,13 +69,28 @@ final class LoadCommand extends Subcommand {
             description = "For CSV that is not UTF-8 and has no byte order mark.")
     private @Nullable Charset encoding;
 
+    @Option(
+            names = "--header-line",
+            paramLabel = "N",
+            description = "Where a CSV file's header is, if it does not show. Lines above it are left out.")
+    private long headerLine;
+
+    @Option(
+            names = "--empty-rows",
+            paramLabel = "keep|skip",
+            description = "Whether a CSV line without values is a row.")
+    private @Nullable String emptyRows;
+
+    @Option(names = "--offsets", description = "Reads the end of 2027-01-05 10:00-11:00 as an offset from UTC.")
+    private boolean offsets;
+
     @Option(names = "--null", paramLabel = "TEXT", description = "A field that means null. May be repeated.")
     private List<String> nullTexts = new ArrayList<>();
 
     @Option(
             names = "--skip",
             paramLabel = "COLUMN",
-            description = "A column of the files to leave out. May be repeated.")
+            description = "A column of the files to leave out, or '' for those without a name. May be repeated.")
     private List<String> skippedColumns = new ArrayList<>();
 
     @Mixin
@@ -88,20 +103,24 @@ final class LoadCommand extends Subcommand {
                 .ifPresent(given::add);
         choose("--decimal", decimal, Map.of("point", Convention.POINT, "comma", Convention.COMMA))
                 .ifPresent(given::add);
+        if (offsets) {
+            given.add(Convention.OFFSETS);
+        }
+        if (headerLine < 0) {
+            throw new IllegalArgumentException("--header-line counts from 1");
+        }
+        Boolean keepsEmptyRows = choose("--empty-rows", emptyRows, Map.of("keep", true, "skip", false))
+                .orElse(null);
+        LoadOptions options = new LoadOptions(
+                create, level, delimiter, encoding, headerLine, keepsEmptyRows, given, nullTexts, skippedColumns);
         Target target = cluster.target();
         try (TidewaterClient client = target.newClient().build()) {
-            new Loader(
-                            client,
-                            table,
-                            new LoadOptions(create, level, delimiter, encoding, given, nullTexts, skippedColumns),
-                            out(),
-                            err())
-                    .load(files);
+            new Loader(client, table, options, out(), err()).load(files);
         }
         return 0;
     }
 
-    private static Optional<Convention> choose(String option, @Nullable String word, Map<String, Convention> choices) {
+    private static <T> Optional<T> choose(String option, @Nullable String word, Map<String, T> choices) {
         if (word != null && !choices.containsKey(word)) {
             throw new IllegalArgumentException(
                     "%s takes %s".formatted(option, String.join(" or ", new TreeSet<>(choices.keySet()))));

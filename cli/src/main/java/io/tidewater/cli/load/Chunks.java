@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts a file's rows into chunks by their text alone, and works on several chunks at once. */
 final class Chunks {
@@ -38,8 +39,10 @@ final class Chunks {
                     break;
                 }
                 rows.add(row);
-                weight += BYTES_PER_VALUE * (1L + row.values().size());
-                for (String field : row.values()) {
+                List<@Nullable String> own = row.values()
+                        .subList(records.folderColumnCount(), row.values().size());
+                weight += BYTES_PER_VALUE * (1L + own.size());
+                for (String field : own) {
                     weight += field == null ? 0 : field.length();
                 }
             }

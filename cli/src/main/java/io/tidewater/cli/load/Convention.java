@@ -2,7 +2,6 @@ package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
 import java.util.List;
-import java.util.UUID;
 
 /** One of two ways to read the same characters. */
 public enum Convention {
@@ -10,6 +9,8 @@ public enum Convention {
     COMMA("--decimal comma"),
     DAY_FIRST("--dates day-first"),
     MONTH_FIRST("--dates month-first"),
+    /** A time that ends in {@code 10:00-11:00} has an offset, and is no range. */
+    OFFSETS("--offsets"),
     /** For types that have only one spelling. */
     PLAIN("");
 

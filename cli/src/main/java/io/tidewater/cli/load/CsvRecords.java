@@ -1,90 +1,200 @@
 package io.tidewater.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.CsvRecord;
-import de.siegmar.fastcsv.reader.CsvRecordHandler;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import io.tidewater.core.schema.Schema;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a CSV file below its header. Rows with nothing but dashes in them, and repeats of the header, are passed over. */
+/** The rows of a CSV file below its header. */
 final class CsvRecords implements Records {
-    private static final String DELIMITERS = ",;\t|";
-    private static final int SAMPLE_ROWS = 200;
+    private static final char REPLACEMENT = '\uFFFD';
 
-    /** One way to read the top of the file, and how well it fits. */
-    private record Layout(char delimiter, CsvRecord header, long knownNames, long agreeingRows, long width) {}
-
-    private final Path file;
     private final LoadOptions options;
-    private final Layout layout;
+    private final @Nullable Schema schema;
+    private final CsvLayout layout;
+    private final CsvLine header;
     private final List<String> names;
+    private final Set<String> distinctNames;
     /** Whether the header has a space after every delimiter, so that the rows' are no part of their text. */
     private final boolean spaced;
+    /** Whether the replacement character can only be the decoder's, which puts it for bytes that are not in the encoding. */
+    private final boolean refusesReplacement;
 
-    private final CsvReader<CsvRecord> reader;
-    private final Iterator<CsvRecord> rows;
-    private CsvRecord row;
+    private final CsvReader<CsvLine> reader;
+    private final Iterator<CsvLine> lines;
+    /** The numbers of the lines that are neither the header, rows nor blank. */
+    private final LongSummaryStatistics passedOver = new LongSummaryStatistics();
+    /** The first of the lines of bare delimiters that have come since the last row. Spreadsheets end their files so. */
+    private @Nullable CsvLine padding;
+    /** What an unnamed first column holds next if it only numbers the rows, or -1 before the first. */
+    private long rowLabel = -1;
 
-    CsvRecords(Path file, LoadOptions options, Set<String> columnNames) throws IOException {
-        this.file = file;
+    CsvRecords(Path file, LoadOptions options, @Nullable Schema schema) throws IOException {
         this.options = options;
-        List<Layout> layouts = new ArrayList<>();
-        for (char delimiter :
-                (options.delimiter() == null ? DELIMITERS : options.delimiter().toString()).toCharArray()) {
-            layoutWith(delimiter, columnNames).ifPresent(layouts::add);
+        this.schema = schema;
+        Charset encoding = options.encoding();
+        refusesReplacement = encoding == null || !encoding.name().startsWith("UTF-");
+        layout = CsvLayout.find(file, options, schema);
+        header = layout.header();
+        verifyEncoding(header);
+        names = header.fields().stream().map(String::strip).toList();
+        distinctNames = names.stream().filter(name -> !name.isEmpty()).collect(Collectors.toSet());
+        spaced = isHeaderSpaced(file);
+        reader = CsvLine.read(file, encoding, layout.delimiter(), spaced);
+        lines = reader.iterator();
+    }
+
+    /** The layout's header has lost the spaces before its quotes, so this reads it as it stands. */
+    private boolean isHeaderSpaced(Path file) throws IOException {
+        try (CsvReader<CsvLine> exact = CsvLine.read(file, options.encoding(), layout.delimiter(), false)) {
+            return exact.stream()
+                    .filter(line -> line.number() >= header.number())
+                    .findFirst()
+                    .filter(CsvLayout::isSpaced)
+                    .isPresent();
+        } catch (CsvParseException e) {
+            return true;
         }
-        layout = layouts.stream()
-                .max(Comparator.comparingLong(Layout::knownNames)
-                        .thenComparing(candidate -> candidate.width() > 1)
-                        .thenComparingLong(Layout::agreeingRows)
-                        .thenComparingLong(Layout::width))
-                .orElseThrow(() -> new IOException("it has no header line"));
-        row = layout.header();
-        verifyEncoding();
-        names = row.getFields().stream().map(String::strip).toList();
-        if (layout.knownNames() == 0
-                && names.stream()
-                        .filter(name -> !name.isEmpty())
-                        .anyMatch(name -> name.matches("[-+\\d.,:/ TZ]+") && !name.matches("\\d{4}"))) {
-            throw new IOException(
-                    "%s looks like a row of values; add a header line that names the columns".formatted(place()));
-        }
-        spaced = names.size() > 1 && row.getFields().stream().skip(1).allMatch(field -> field.startsWith(" "));
-        reader = read(layout.delimiter(), spaced);
-        rows = reader.iterator();
     }
 
     @Override
     public @Nullable Row next() throws IOException {
         try {
-            while (rows.hasNext()) {
-                row = rows.next();
-                if (row.getStartingLineNumber() > layout.header().getStartingLineNumber()
-                        && filled(row) > 0
-                        && !repeatsHeader()) {
-                    verifyEncoding();
-                    verifyWidth();
-                    return new Row(values(), _ -> Form.FIELD, "line", row.getStartingLineNumber());
+            while (lines.hasNext()) {
+                CsvLine line = lines.next();
+                if (isRow(line)) {
+                    if (padding != null) {
+                        throw emptyRow(padding);
+                    }
+                    verifyEncoding(line);
+                    verifyWidth(line);
+                    return new Row(values(line), _ -> Form.FIELD, "line", line.number());
+                }
+                if (line.number() != header.number() && (line.size() > 1 || line.extent() > 0)) {
+                    passedOver.accept(line.number());
                 }
             }
             return null;
         } catch (CsvParseException e) {
             throw new IOException("it is not valid CSV: " + (e.getCause() == null ? e : e.getCause()).getMessage(), e);
+        }
+    }
+
+    private boolean isRow(CsvLine line) throws IOException {
+        if (line.number() <= header.number()) {
+            return false;
+        }
+        if (!line.hasContent()) {
+            return isEmptyRow(line);
+        }
+        if (!resemblesHeader(line)) {
+            return true;
+        }
+        if (line.fields().stream().map(CsvRecords::asName).toList().equals(names)) {
+            rowLabel = -1;
+            return false;
+        }
+        if (options.headerLine() == 0) {
+            throw CsvLayout.twoHeaders(header, line);
+        }
+        return true;
+    }
+
+    /** Whether the line has at least two of the header's names, and at least half. */
+    private boolean resemblesHeader(CsvLine line) {
+        int wanted = Math.max(2, (distinctNames.size() + 1) / 2);
+        int found = 0;
+        for (int index = 0; found < wanted && line.size() - index >= wanted - found; index++) {
+            found += distinctNames.contains(asName(line.fields().get(index))) ? 1 : 0;
+        }
+        return found == wanted && line.fields().stream().distinct().count() > 1;
+    }
+
+    /** Files that were joined end to end each bring their byte order mark. */
+    private static String asName(String field) {
+        return (field.startsWith("\uFEFF") ? field.substring(1).replace("\"", "") : field).strip();
+    }
+
+    /** Decides on a line of nothing but delimiters, quotes, spaces and dashes. */
+    private boolean isEmptyRow(CsvLine line) throws IOException {
+        boolean bare = line.extent() == 0 && line.quoted().isEmpty();
+        if (line.size() < header.extent()) {
+            return false;
+        }
+        if (options.keepsEmptyRows() != null) {
+            return options.keepsEmptyRows();
+        }
+        if (names.size() == 1 && !bare) {
+            return true;
+        }
+        if (schema != null
+                && schema.columns().stream()
+                        .anyMatch(column ->
+                                !column.nullable() && (bare || column.type().widthBytes() > 0))) {
+            return false;
+        }
+        if (names.size() == 1 || line.extent() > 0) {
+            throw emptyRow(line);
+        }
+        padding = padding == null ? line : padding;
+        return false;
+    }
+
+    private static IOException emptyRow(CsvLine line) {
+        return new IOException(
+                "line %d could be a row without values or a gap between rows; say which with --empty-rows keep or --empty-rows skip"
+                        .formatted(line.number()));
+    }
+
+    private List<@Nullable String> values(CsvLine line) {
+        // R opens its header with "" and quotes every text, so there a bare NA is a missing value in any column.
+        boolean fromR = names.getFirst().isEmpty() && header.quoted().get(0);
+        @Nullable String[] values = new String[names.size()];
+        for (int index = 0; index < Math.min(values.length, line.size()); index++) {
+            String field = line.fields().get(index);
+            if (!line.quoted().get(index)) {
+                field = spaced && index > 0 && field.startsWith(" ") ? field.substring(1) : field;
+                field = field.isEmpty() || (fromR && field.equals("NA")) ? null : field;
+            }
+            values[index] = field;
+        }
+        if (names.getFirst().isEmpty() && isRowLabel(line.fields().getFirst())) {
+            values[0] = null;
+        }
+        return Arrays.asList(values);
+    }
+
+    /** pandas counts its rows from 0, and R from 1. Any other label says something, and must not be lost unasked. */
+    private boolean isRowLabel(String field) {
+        if (rowLabel < 0) {
+            rowLabel = field.equals("1") ? 1 : 0;
+        }
+        return field.equals(Long.toString(rowLabel++));
+    }
+
+    private void verifyWidth(CsvLine line) throws IOException {
+        if (line.size() < header.extent() || line.extent() > names.size()) {
+            throw new IOException("line %d has %d fields, but the header on line %d has %d"
+                    .formatted(line.number(), line.size(), header.number(), header.extent()));
+        }
+    }
+
+    private void verifyEncoding(CsvLine line) throws IOException {
+        for (int index = 0; refusesReplacement && index < line.size(); index++) {
+            if (line.fields().get(index).indexOf(REPLACEMENT) >= 0) {
+                throw new IOException("line %d is not %s; name the file's encoding, as in --encoding windows-1252"
+                        .formatted(line.number(), options.encoding() == null ? "UTF-8" : options.encoding()));
+            }
         }
     }
 
@@ -95,7 +205,7 @@ final class CsvRecords implements Records {
 
     @Override
     public String headerPlace() {
-        return "line " + layout.header().getStartingLineNumber();
+        return "line " + header.number();
     }
 
     @Override
@@ -104,110 +214,18 @@ final class CsvRecords implements Records {
     }
 
     @Override
+    public Optional<String> passedOver() {
+        return passedOver.getCount() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        passedOver.getCount() == 1
+                                ? "line " + passedOver.getMin()
+                                : "%,d lines between %d and %d"
+                                        .formatted(passedOver.getCount(), passedOver.getMin(), passedOver.getMax()));
+    }
+
+    @Override
     public void close() throws IOException {
         reader.close();
-    }
-
-    private List<@Nullable String> values() {
-        @Nullable String[] values = new String[names.size()];
-        for (int index = 0; index < Math.min(values.length, row.getFieldCount()); index++) {
-            String field = row.getField(index);
-            field = spaced && index > 0 && field.startsWith(" ") ? field.substring(1) : field;
-            values[index] = field.isEmpty() ? null : field;
-        }
-        return Arrays.asList(values);
-    }
-
-    private String place() {
-        return "line " + row.getStartingLineNumber();
-    }
-
-    private boolean repeatsHeader() {
-        return names.size() > 1
-                && row.getField(0).equals(layout.header().getField(0))
-                && row.getFields().equals(layout.header().getFields());
-    }
-
-    private void verifyWidth() throws IOException {
-        int named = names.size();
-        while (names.get(named - 1).isEmpty()) {
-            named--;
-        }
-        boolean spills = row.getFieldCount() > names.size()
-                && row.getFields().stream().skip(names.size()).anyMatch(field -> !field.isBlank());
-        if (row.getFieldCount() < named || spills) {
-            throw new IOException("%s has %d fields, but the header on line %d has %d"
-                    .formatted(place(), row.getFieldCount(), layout.header().getStartingLineNumber(), named));
-        }
-    }
-
-    /** The decoder puts this character where the bytes are not in the encoding. */
-    private void verifyEncoding() throws IOException {
-        for (int index = 0; options.encoding() == null && index < row.getFieldCount(); index++) {
-            if (row.getField(index).indexOf('\uFFFD') >= 0) {
-                throw new IOException(
-                        "%s is not UTF-8; name the file's encoding, as in --encoding windows-1252".formatted(place()));
-            }
-        }
-    }
-
-    /** The header is the row that names most of the table's columns, or else the first that is as wide as most rows. */
-    private Optional<Layout> layoutWith(char delimiter, Set<String> columnNames) throws IOException {
-        List<CsvRecord> sample = new ArrayList<>();
-        try (CsvReader<CsvRecord> top = read(delimiter, true)) {
-            top.stream()
-                    .filter(candidate -> filled(candidate) > 0)
-                    .limit(SAMPLE_ROWS)
-                    .forEach(sample::add);
-        } catch (CsvParseException e) {
-            // The rows before the fault still speak for or against this delimiter. If it wins, reading reports the
-            // fault.
-        }
-        Map<Integer, Long> widths =
-                sample.stream().collect(Collectors.groupingBy(CsvRecord::getFieldCount, Collectors.counting()));
-        int usual = widths.entrySet().stream()
-                .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry.comparingByKey()))
-                .map(Map.Entry::getKey)
-                .orElse(0);
-        long fullest = sample.stream()
-                .filter(candidate -> candidate.getFieldCount() == usual)
-                .mapToLong(CsvRecords::filled)
-                .max()
-                .orElse(0);
-        return sample.stream()
-                .map(candidate -> new Layout(
-                        delimiter,
-                        candidate,
-                        candidate.getFields().stream()
-                                .map(Records::comparable)
-                                .distinct()
-                                .filter(columnNames::contains)
-                                .count(),
-                        widths.getOrDefault(candidate.getFieldCount(), 0L),
-                        filled(candidate)))
-                .filter(candidate -> candidate.knownNames() > 0 || candidate.width() * 2 > fullest)
-                .reduce((first, later) -> later.knownNames() > first.knownNames() ? later : first);
-    }
-
-    private CsvReader<CsvRecord> read(char delimiter, boolean spacesAroundQuotes) throws IOException {
-        return CsvReader.builder()
-                .fieldSeparator(delimiter)
-                .detectBomHeader(true)
-                .trimWhitespacesAroundQuotes(spacesAroundQuotes)
-                .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-                .allowUnclosedQuote(false)
-                .build(
-                        CsvRecordHandler.of(),
-                        Records.bytesOf(file),
-                        Objects.requireNonNullElse(options.encoding(), UTF_8));
-    }
-
-    private static long filled(CsvRecord row) {
-        long count = 0;
-        for (int index = 0; index < row.getFieldCount(); index++) {
-            count += row.getField(index).isBlank() || row.getField(index).equals("-") ? 0 : 1;
-        }
-        return count;
     }
 }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the user says of the files. Whatever is null is found from each file.
  *
+ * @param headerLine 0 to find it
+ * @param keepsEmptyRows whether a CSV line without values is a row
  * @param given how numbers and dates are spelled, where the user says so
  * @param nullTexts fields that mean null, besides the usual ones
  * @param skippedColumns the files' columns to leave out
@@ -18,6 +20,12 @@ public record LoadOptions(
         Level level,
         @Nullable Character delimiter,
         @Nullable Charset encoding,
+        long headerLine,
+        @Nullable Boolean keepsEmptyRows,
         Set<Convention> given,
         List<String> nullTexts,
-        List<String> skippedColumns) {}
+        List<String> skippedColumns) {
+    boolean skips(String column) {
+        return skippedColumns.stream().anyMatch(column::equalsIgnoreCase);
+    }
+}

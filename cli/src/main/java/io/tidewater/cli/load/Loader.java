@@ -9,6 +9,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -72,23 +72,17 @@ public final class Loader {
 
     private void load(Path file) throws IOException {
         Optional<Table> existing = findTable();
-        Set<String> columnNames = existing.stream()
-                .flatMap(table -> table.schema().columns().stream())
-                .map(column -> Records.comparable(column.name()))
-                .collect(Collectors.toSet());
+        Schema schema = existing.map(Table::schema).orElse(null);
         Survey.Findings findings;
-        try (Records records = Records.open(file, options, columnNames)) {
-            findings = Survey.of(
-                    records,
-                    existing.map(Table::schema).orElse(null),
-                    options,
-                    rows -> report("%s: checked %,d rows".formatted(file, rows)));
+        try (Records records = Records.open(file, options, schema)) {
+            findings =
+                    Survey.of(records, schema, options, rows -> report("%s: checked %,d rows".formatted(file, rows)));
         } catch (IOException | UncheckedIOException e) {
             throw new IOException("%s: %s. Nothing of this file was written".formatted(file, e.getMessage()), e);
         }
         Table table = existing.isPresent() ? existing.get() : createTable(file, findings);
-        try (Records records = Records.open(file, options, columnNames);
-                Producer producer = table.producer(producerId(file))) {
+        try (Records records = Records.open(file, options, schema);
+                Producer producer = producerOf(file, records, table)) {
             long skipped = send(file, records, findings, table, producer);
             producer.flush().join();
             out.printf(
@@ -96,11 +90,29 @@ public final class Loader {
                     file,
                     findings.rowCount() - skipped,
                     skipped == 0 ? "" : "; an earlier run had loaded %,d".formatted(skipped));
+            records.passedOver().ifPresent(lines -> out.printf("%s: not taken for rows: %s%n", file, lines));
         } catch (UncheckedIOException e) {
             throw e.getCause();
         } catch (CompletionException e) {
             throw TidewaterException.from(e);
         }
+    }
+
+    /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */
+    private static Producer producerOf(Path file, Records records, Table table) throws IOException {
+        List<String> folders = FolderRecords.foldersOf(file);
+        Producer plain = table.producer(producerId(file, List.of()));
+        if (folders.isEmpty() || (plain.nextSequence() > 0 && records.folderColumnCount() == 0)) {
+            return plain;
+        }
+        try (plain) {
+            if (plain.nextSequence() > 0) {
+                throw new IOException(
+                        "%s was loaded before without the values of its folders; to load it a second time, rename it"
+                                .formatted(file));
+            }
+        }
+        return table.producer(producerId(file, folders));
     }
 
     /** Returns how many rows were already there. */
@@ -159,8 +171,9 @@ public final class Loader {
         }
     }
 
-    static String producerId(Path file) throws IOException {
+    static String producerId(Path file, List<String> folders) throws IOException {
         MessageDigest digest = DigestUtils.getSha256Digest();
+        folders.forEach(folder -> DigestUtils.updateDigest(digest, folder + "/"));
         DigestUtils.updateDigest(digest, file.getFileName().toString().replaceFirst("(?i)\\.gz$", "") + "/");
         try (InputStream content = Records.bytesOf(file)) {
             return "load-1-" + HexFormat.of().formatHex(DigestUtils.digest(digest, content), 0, 16);

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of any writer's Parquet file, read by DuckDB. A nested value is its JSON text. */
 final class ParquetRecords implements Records {
+    private static final int MAX_DECIMAL_DIGITS = 38;
+
     private final Path file;
     private final boolean unpacked;
     private final Connection database;
@@ -32,7 +34,7 @@ final class ParquetRecords implements Records {
     private long rowNumber;
     private boolean ended;
 
-    ParquetRecords(Path given) throws IOException {
+    ParquetRecords(Path given, LoadOptions options) throws IOException {
         // Parquet is read from its end, so a gzipped file is unpacked first.
         unpacked = Records.isGzipped(given);
         file = unpacked ? Files.createTempFile("tidewater-", ".parquet") : given;
@@ -63,6 +65,7 @@ final class ParquetRecords implements Records {
                     texts.add(asText(columns.getColumnTypeName(column)).formatted(Identifiers.quote(names.getLast())));
                 }
             }
+            refuseWideDecimals(options);
             rows = select(String.join(", ", texts), "");
         } catch (SQLException e) {
             throw unreadable(e);
@@ -70,8 +73,31 @@ final class ParquetRecords implements Records {
     }
 
     private ResultSet select(String columns, String limit) throws SQLException {
-        PreparedStatement statement = database.prepareStatement(
-                "SELECT " + columns + " FROM read_parquet(?, hive_partitioning = false)" + limit);
+        return query("SELECT " + columns + " FROM read_parquet(?, hive_partitioning = false)" + limit);
+    }
+
+    /** DuckDB would hand over such a decimal as a DOUBLE, without a word. */
+    private void refuseWideDecimals(LoadOptions options) throws SQLException, IOException {
+        try (ResultSet fields = query("SELECT name, num_children, precision FROM parquet_schema(?) OFFSET 1")) {
+            String column = "";
+            for (long fieldsLeft = 0; fields.next(); fieldsLeft += fields.getLong(2) - 1) {
+                if (fieldsLeft == 0) {
+                    column = fields.getString(1);
+                    fieldsLeft = 1;
+                }
+                int digits = fields.getInt(3);
+                if (digits > MAX_DECIMAL_DIGITS && !options.skips(column)) {
+                    close();
+                    throw new IOException(
+                            "its schema, column %s: a decimal of %d digits cannot be read exactly; write it with at most %d or as text, or leave it out with --skip"
+                                    .formatted(column, digits, MAX_DECIMAL_DIGITS));
+                }
+            }
+        }
+    }
+
+    private ResultSet query(String sql) throws SQLException {
+        PreparedStatement statement = database.prepareStatement(sql);
         // DuckDB takes a path as a pattern.
         statement.setString(1, file.toAbsolutePath().toString().replaceAll("[*?\\[]", "[$0]"));
         return statement.executeQuery();
@@ -148,7 +174,11 @@ final class ParquetRecords implements Records {
     }
 
     private Form form(int index) {
-        return types.get(index).equals(ColumnType.TEXT) ? Form.STRING : Form.LITERAL;
+        return switch (types.get(index).kind()) {
+            case TEXT -> Form.TEXT;
+            case BLOB -> Form.BYTES;
+            default -> Form.LITERAL;
+        };
     }
 
     private static IOException unreadable(SQLException cause) {

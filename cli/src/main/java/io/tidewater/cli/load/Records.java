@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -8,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,18 +21,28 @@ interface Records extends AutoCloseable {
         /** A quoted JSON string, which is no number to a new table. */
         STRING,
         /** A number or other typed value, in its standard spelling. */
-        LITERAL
+        LITERAL,
+        /** A Parquet string. Unlike a JSON string, it is never base64 for bytes. */
+        TEXT,
+        /** Parquet bytes, in base64. Older writers store text so. */
+        BYTES
     }
 
-    /** {@code columnNames} are those of the table, if it exists. They help to find a CSV file's header. */
-    static Records open(Path file, LoadOptions options, Set<String> columnNames) throws IOException {
+    /** {@code schema} is the table's, if it exists. */
+    static Records open(Path file, LoadOptions options, @Nullable Schema schema) throws IOException {
         String name = file.getFileName().toString().toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
-        if (name.endsWith(".parquet")) {
-            return new ParquetRecords(file);
+        Records own = name.endsWith(".parquet")
+                ? new ParquetRecords(file, options)
+                : name.matches(".*\\.(json|jsonl|ndjson)")
+                        ? new JsonRecords(file)
+                        : new CsvRecords(file, options, schema);
+        List<String> folders = FolderRecords.foldersOf(file);
+        try {
+            return folders.isEmpty() ? own : new FolderRecords(own, folders, schema);
+        } catch (IOException e) {
+            own.close();
+            throw e;
         }
-        return name.matches(".*\\.(json|jsonl|ndjson)")
-                ? new JsonRecords(file)
-                : new CsvRecords(file, options, columnNames);
     }
 
     static boolean isGzipped(Path file) {
@@ -67,6 +77,16 @@ interface Records extends AutoCloseable {
     /** Whether the file comes from where a comma is usually the decimal mark. */
     default boolean suggestsDecimalComma() {
         return false;
+    }
+
+    /** How many of the first columns come from the names of folders. */
+    default int folderColumnCount() {
+        return 0;
+    }
+
+    /** The lines so far that were not blank and no rows either, in words. */
+    default Optional<String> passedOver() {
+        return Optional.empty();
     }
 
     @Override

@@ -19,25 +19,26 @@ final class Spellings {
 
     private static final Pattern POINT_NUMBER = number(",", "\\.");
     private static final Pattern COMMA_NUMBER = number(".", ",");
-    private static final Pattern NOT_FINITE = Pattern.compile("(?i)nan|[-+]?inf(inity)?");
+    private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(nan|inf(inity)?)");
 
     private static final String ISO_SHAPE = "0000-00-00T00:00:00.0";
     private static final String TIME =
             "(?:(?:T|,? +)(?<hour>\\d{1,2}):(?<minute>\\d\\d)(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?"
                     + "[ \u202F]?(?<half>[AP]M)? ?(?<zone>Z|UTC|GMT|[-+]\\d\\d(?::?\\d\\d)?)?)?";
     private static final Pattern YEAR_FIRST = date("(?<year>\\d{4})[-/.](?<month>\\d{1,2})[-/.](?<day>\\d{1,2})");
-    private static final Pattern DOTTED = date("(?<day>\\d{1,2})\\. ?(?<month>\\d{1,2})\\. ?(?<year>\\d{4})");
+    private static final String WEEKDAY = "(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs)?|fri|sat(?:ur)?|sun)(?:day)?, )?";
     private static final Pattern DAY_THEN_NAME =
-            date("(?:[a-z]+, )?(?<day>\\d{1,2})[-. ]+(?<month>[a-z]{3,9})[-., ]+(?<year>\\d{4})");
+            date(WEEKDAY + "(?<day>\\d{1,2})[-. ]+(?<month>[a-z]{3,9})[-., ]+(?<year>\\d{4})");
     private static final Pattern NAME_THEN_DAY =
-            date("(?:[a-z]+, )?(?<month>[a-z]{3,9})\\.? (?<day>\\d{1,2}),? (?<year>\\d{4})");
-    private static final Pattern DAY_THEN_MONTH = date("(?<day>\\d{1,2})[-/](?<month>\\d{1,2})[-/](?<year>\\d{4})");
-    private static final Pattern MONTH_THEN_DAY = date("(?<month>\\d{1,2})[-/](?<day>\\d{1,2})[-/](?<year>\\d{4})");
+            date(WEEKDAY + "(?<month>[a-z]{3,9})\\.? (?<day>\\d{1,2}),? (?<year>\\d{4})");
+    private static final String THEN_YEAR = "(?<gap>[-/]|\\. ?)(?<%s>\\d{1,2})\\k<gap> ?(?<year>\\d{4})";
+    private static final Pattern DAY_THEN_MONTH = date("(?<day>\\d{1,2})" + THEN_YEAR.formatted("month"));
+    private static final Pattern MONTH_THEN_DAY = date("(?<month>\\d{1,2})" + THEN_YEAR.formatted("day"));
     private static final Pattern PACKED = date("(?<year>\\d{4})(?<month>\\d\\d)(?<day>\\d\\d)");
     private static final List<Pattern> DAY_FIRST_FORMS =
-            List.of(YEAR_FIRST, DAY_THEN_MONTH, DOTTED, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
+            List.of(YEAR_FIRST, DAY_THEN_MONTH, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
     private static final List<Pattern> MONTH_FIRST_FORMS =
-            List.of(YEAR_FIRST, MONTH_THEN_DAY, DOTTED, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
+            List.of(YEAR_FIRST, MONTH_THEN_DAY, DAY_THEN_NAME, NAME_THEN_DAY, PACKED);
 
     private Spellings() {}
 
@@ -52,7 +53,7 @@ final class Spellings {
             case COMMA -> standardNumber(text, COMMA_NUMBER, ',');
             case DAY_FIRST -> standardTime(text, DAY_FIRST_FORMS, type);
             case MONTH_FIRST -> standardTime(text, MONTH_FIRST_FORMS, type);
-            case PLAIN ->
+            case PLAIN, OFFSETS ->
                 type.kind() != ColumnType.Kind.BOOLEAN
                         ? text
                         : switch (text.toLowerCase(Locale.ROOT)) {
@@ -61,6 +62,10 @@ final class Spellings {
                             default -> text;
                         };
         };
+    }
+
+    static boolean isNumber(String field) {
+        return standardNumber(field.strip(), POINT_NUMBER, '.') != null;
     }
 
     private static @Nullable String standardNumber(String text, Pattern form, char mark) {
@@ -155,10 +160,11 @@ final class Spellings {
         return parts.group(name) == null ? 0 : Integer.parseInt(parts.group(name));
     }
 
-    /** Digits may stand in groups of three, or in India's groups of two before the last three. */
+    /** Digits may stand in groups of three with the same mark between them, or in India's groups of two before the last three. */
     private static Pattern number(String groupMark, String decimalMark) {
         String gap = "[" + groupMark + "' \u00A0\u202F\u2019]";
-        String whole = "(?:\\d+|[1-9]\\d{0,2}(?:" + gap + "\\d{2,3})*" + gap + "\\d{3})";
+        String whole = "(?:\\d+|[1-9]\\d{0,2}(" + gap + ")\\d{3}(?:\\1\\d{3})*"
+                + (groupMark.equals(",") ? "|[1-9]\\d?(?:,\\d\\d)+,\\d{3})" : ")");
         return Pattern.compile(
                 "[-+\u2212]?(?:" + whole + "(?:" + decimalMark + "\\d*)?|" + decimalMark + "\\d+)(?:[eE][-+]?\\d+)?");
     }

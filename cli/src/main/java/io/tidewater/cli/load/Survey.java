@@ -94,7 +94,7 @@ final class Survey {
             String name = records.names().get(sources.size());
             if (name.isBlank()) {
                 sources.add(new Source("", null, List.of()));
-            } else if (options.skippedColumns().stream().anyMatch(name::equalsIgnoreCase)) {
+            } else if (options.skips(name)) {
                 sources.add(new Source(name, null, List.of()));
             } else if (schema != null) {
                 Column target = targetOf(name, schema, place);
@@ -138,9 +138,14 @@ final class Survey {
         for (int index = 0; index < sources.size(); index++) {
             Source source = sources.get(index);
             String field = row.value(index);
-            if (source.name().isEmpty() && field != null && !field.isBlank()) {
+            if (source.name().isEmpty() && field != null && !field.isBlank() && !options.skips("")) {
                 throw new IOException(
-                        "%s: column %d has the value '%s' but no name".formatted(row.place(), index + 1, field));
+                        "%s: column %d has the value '%s' but no name in %s; give it one, or leave it out with --skip ''"
+                                .formatted(
+                                        row.place(),
+                                        index + 1 - records.folderColumnCount(),
+                                        field,
+                                        records.headerPlace()));
             }
             for (Trial trial : source.trials()) {
                 if (field != null && !Trial.isNull(field, row.form(index), trial.type, options)) {
@@ -170,7 +175,7 @@ final class Survey {
     private List<Reading> readings() throws IOException {
         Set<Convention> proven = sources.stream()
                 .flatMap(source -> source.trials().stream())
-                .filter(trial -> !trial.isHopeless())
+                .filter(trial -> !trial.isHopeless() && !trial.isDoubtful(options.given()))
                 .flatMap(trial -> trial.provenConvention().stream())
                 .collect(Collectors.toSet());
         List<Reading> readings = new ArrayList<>();
@@ -178,12 +183,12 @@ final class Survey {
             Source source = sources.get(index);
             for (Trial trial : source.trials()) {
                 boolean lastResort = trial.equals(source.trials().getLast());
-                if (!lastResort && (trial.isHopeless() || !trial.hasValues())) {
+                if (!lastResort && (trial.isHopeless() || !trial.hasValues() || trial.isDoubtful(options.given()))) {
                     continue;
                 }
                 Convention convention =
                         trial.convention(source.name(), options.given(), proven, records.suggestsDecimalComma());
-                Optional<String> failure = trial.failure(source.name(), convention);
+                Optional<String> failure = trial.failure(source.name(), convention, options.given());
                 if (failure.isEmpty()) {
                     readings.add(new Reading(index, source.name(), trial.type, convention));
                     break;

@@ -1,10 +1,18 @@
 package io.tidewater.cli.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.format.TextValues;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -24,6 +32,8 @@ final class Trial {
     /** More digits than a DOUBLE keeps, or a leading zero, mark a code rather than an amount. */
     private static final Pattern CODE = Pattern.compile("-?(0\\d.*|\\d{16,}(\\..*)?)");
 
+    private static final int DIGITS_OF_A_DOUBLE = 15;
+    private static final Pattern DOTTED = Pattern.compile("\\s*\\d\\d?\\. ?\\d\\d?\\..*");
     private static final Pattern ZONED = Pattern.compile(".*T.*[-+Z].*");
 
     /** A field, and where it is. */
@@ -40,7 +50,12 @@ final class Trial {
 
     private final Map<Convention, Failure> failures = new EnumMap<>(Convention.class);
     private @Nullable Example disputed;
-    private boolean disputesComma;
+    /** Whether a disputed field is other than {@code 1.234} or {@code 01.02.2027}, which each have a usual reading. */
+    private boolean disputesBeyondDots;
+
+    private final @Nullable Lookalike lookalike;
+    private @Nullable Example doubted;
+    private boolean doubtSettled;
     private boolean hasValues;
 
     /** A trial that is {@code guessing} the type of a new column refuses whatever that type would change or lose. */
@@ -49,21 +64,45 @@ final class Trial {
         this.guessing = guessing;
         this.scratch = new BatchBuilder(List.of(new Column(0, "", type, true)));
         this.conventions = Convention.of(type);
+        this.lookalike = Lookalike.of(type, guessing).orElse(null);
     }
 
     /** Whether a field stands for null in a column of this type. */
     static boolean isNull(@Nullable String field, Records.Form form, ColumnType type, LoadOptions options) {
         return field == null
-                || (form != Records.Form.LITERAL && options.nullTexts().contains(field))
                 || (form != Records.Form.LITERAL
-                        && type.widthBytes() > 0
-                        && field.length() < 8
-                        && (field.isEmpty() || !Character.isDigit(field.charAt(0)))
-                        && NULL_WORDS.contains(field.strip().toLowerCase(Locale.ROOT)));
+                        && form != Records.Form.BYTES
+                        && (options.nullTexts().contains(field) || (type.widthBytes() > 0 && isNullWord(field))));
     }
 
+    static boolean isNullWord(String field) {
+        return field.length() < 8
+                && (field.isEmpty() || !Character.isDigit(field.charAt(0)))
+                && NULL_WORDS.contains(field.strip().toLowerCase(Locale.ROOT));
+    }
+
+    /** The value as a write spells it, or null if it is none of the type. */
     static @Nullable String standard(String field, Records.Form form, ColumnType type, Convention convention) {
-        return form == Records.Form.LITERAL ? field : Spellings.standard(field, type, convention);
+        boolean intoBytes = type.equals(ColumnType.BLOB);
+        return switch (form) {
+            case FIELD, STRING -> Spellings.standard(field, type, convention);
+            case LITERAL -> intoBytes ? null : field;
+            case TEXT ->
+                intoBytes
+                        ? Base64.getEncoder().encodeToString(field.getBytes(UTF_8))
+                        : Spellings.standard(field, type, convention);
+            case BYTES -> intoBytes ? field : textOf(field);
+        };
+    }
+
+    private static @Nullable String textOf(String base64) {
+        try {
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(Base64.getDecoder().decode(base64)))
+                    .toString();
+        } catch (CharacterCodingException e) {
+            return null;
+        }
     }
 
     void see(String field, Row row, int index) {
@@ -72,13 +111,22 @@ final class Trial {
         }
         hasValues = true;
         Records.Form form = row.form(index);
+        if (lookalike != null && !doubtSettled && form != Records.Form.LITERAL) {
+            String text = field.strip();
+            doubtSettled = lookalike.settles().test(text);
+            if (doubted == null && lookalike.fits().test(text)) {
+                doubted = new Example(row.place(), field, row.number());
+            }
+        }
         String earlier = null;
         for (Convention convention : conventions) {
             String standard = misspelled.contains(convention) ? null : standard(field, form, type, convention);
             boolean alreadyParsed = failures.isEmpty() && earlier != null && earlier.equals(standard);
             if (!alreadyParsed && !failures.containsKey(convention)) {
                 String cause = standard == null
-                        ? "'%s' is not a valid %s".formatted(field, type)
+                        ? form == Records.Form.BYTES
+                                ? "its bytes are not UTF-8 text"
+                                : "'%s' is not a valid %s".formatted(field, type)
                         : refusal(standard, field, form);
                 if (cause != null) {
                     failures.put(convention, new Failure(new Example(row.place(), field, row.number()), cause));
@@ -88,7 +136,9 @@ final class Trial {
                 misspelled.add(convention);
             } else if (earlier != null && !standard.equals(earlier)) {
                 disputed = disputed == null ? new Example(row.place(), field, row.number()) : disputed;
-                disputesComma |= field.indexOf(',') >= 0;
+                disputesBeyondDots |= isNumber()
+                        ? field.indexOf(',') >= 0
+                        : !DOTTED.matcher(field).matches();
             }
             earlier = standard;
         }
@@ -103,7 +153,21 @@ final class Trial {
         misspelled.addAll(later.misspelled);
         later.failures.forEach(failures::putIfAbsent);
         disputed = disputed == null ? later.disputed : disputed;
-        disputesComma |= later.disputesComma;
+        disputesBeyondDots |= later.disputesBeyondDots;
+        doubted = doubted == null ? later.doubted : doubted;
+        doubtSettled |= later.doubtSettled;
+    }
+
+    private boolean isNumber() {
+        return conventions.contains(Convention.POINT);
+    }
+
+    /** Whether some field may only look like a value of this type. */
+    boolean isDoubtful(Set<Convention> given) {
+        return doubted != null
+                && !doubtSettled
+                && lookalike != null
+                && Collections.disjoint(given, lookalike.settling());
     }
 
     /** Whether no convention can save this type. */
@@ -130,8 +194,13 @@ final class Trial {
     Convention convention(
             String column, Set<Convention> given, Set<Convention> provenInFile, boolean suggestsDecimalComma)
             throws IOException {
-        for (Set<Convention> evidence :
-                List.of(given, provenConvention().map(Set::of).orElse(Set.of()), provenInFile)) {
+        // Another column's "3,4" may be a list, which is too little to make 1.234 a thousand times larger.
+        boolean contested =
+                provenInFile.contains(Convention.COMMA) && isNumber() && !suggestsDecimalComma && !disputesBeyondDots;
+        for (Set<Convention> evidence : List.of(
+                given,
+                provenConvention().map(Set::of).orElse(Set.of()),
+                contested ? Set.<Convention>of() : provenInFile)) {
             List<Convention> fitting =
                     conventions.stream().filter(evidence::contains).toList();
             if (fitting.size() == 1) {
@@ -146,9 +215,10 @@ final class Trial {
                     .getKey();
         }
         boolean whole = !guessing && (type.equals(ColumnType.INTEGER) || type.equals(ColumnType.BIGINT));
-        boolean pointIsPlain =
-                conventions.contains(Convention.POINT) && !suggestsDecimalComma && (whole || !disputesComma);
-        if (disputed == null || pointIsPlain) {
+        boolean firstIsUsual = isNumber()
+                ? !contested && !suggestsDecimalComma && (whole || !disputesBeyondDots)
+                : !disputesBeyondDots;
+        if (disputed == null || firstIsUsual) {
             return conventions.getFirst();
         }
         throw new IOException("%s, column %s: '%s' could be %s or %s; say which with %s or %s"
@@ -163,8 +233,11 @@ final class Trial {
     }
 
     /** The first field that fails under this convention. */
-    Optional<String> failure(String column, Convention convention) {
+    Optional<String> failure(String column, Convention convention, Set<Convention> given) {
         return Optional.ofNullable(failures.get(convention))
+                .or(() -> doubted != null && lookalike != null && isDoubtful(given)
+                        ? Optional.of(new Failure(doubted, "'%s' %s".formatted(doubted.text(), lookalike.advice())))
+                        : Optional.empty())
                 .map(failure -> "%s, column %s: %s".formatted(failure.example().place(), column, failure.cause()));
     }
 
@@ -173,14 +246,31 @@ final class Trial {
             return "it is not plainly a " + type;
         }
         try {
-            if (!type.equals(ColumnType.TEXT)) {
+            // Only a JSON string can spell half of a surrogate pair.
+            if (!type.equals(ColumnType.TEXT) || form == Records.Form.STRING) {
                 TextValues.parseInto(scratch.column(0), standard.toCharArray(), 0, standard.length());
                 scratch.truncate(0);
             }
-            return null;
         } catch (IllegalArgumentException e) {
             return e.getMessage();
         }
+        return guessing && type.equals(ColumnType.DOUBLE) && !survivesDouble(standard)
+                ? "it has too many digits"
+                : null;
+    }
+
+    /** Whether the nearest DOUBLE has these digits, at its shortest or rounded to as many. */
+    private static boolean survivesDouble(String number) {
+        if (number.length() <= DIGITS_OF_A_DOUBLE) {
+            return true;
+        }
+        BigDecimal exact = new BigDecimal(number);
+        double nearest = Double.parseDouble(number);
+        return BigDecimal.valueOf(nearest).compareTo(exact) == 0
+                || new BigDecimal(nearest)
+                                .round(new MathContext(exact.precision(), RoundingMode.HALF_EVEN))
+                                .compareTo(exact)
+                        == 0;
     }
 
     private boolean suitsGuess(String standard, String field, Records.Form form) {

@@ -60,7 +60,9 @@ class LoadTest {
             Thread.onSpinWait();
         }
         try (var client = TidewaterClient.builder(cluster.nativeAddresses()).build()) {
-            client.table("readings").producer(Loader.producerId(file)).close();
+            client.table("readings")
+                    .producer(Loader.producerId(file, List.of()))
+                    .close();
         }
         first.join();
 
@@ -85,6 +87,34 @@ class LoadTest {
         assertThat(result.err()).contains("line 200002, column id", "Nothing of this file was written");
         assertThat(cluster.sql("SELECT count(*) FROM bad").at("/rows/0/0").asLong())
                 .isZero();
+    }
+
+    @Test
+    void filesThatDifferOnlyInTheirFoldersAreBothLoadedOnce() throws IOException {
+        String[] load = {"load", "regions", inFolder("region=north"), inFolder("region=a%2Fb+c"), "--create"};
+
+        assertThat(cluster.command(load).exitCode()).isZero();
+        assertThat(cluster.command(load).exitCode()).isZero();
+
+        assertThat(cluster.sql("SELECT region, id FROM regions ORDER BY 1")
+                        .get("rows")
+                        .toString())
+                .isEqualTo("[[\"a/b+c\",7],[\"north\",7]]");
+    }
+
+    @Test
+    void aFileThatWasLoadedWithoutItsFoldersIsNotDoubled() throws IOException {
+        cluster.sql("CREATE TABLE moved (id INT, region TEXT)");
+        cluster.command("load", "moved", inFolder("plain"));
+
+        assertThat(cluster.command("load", "moved", inFolder("region=north")).err())
+                .contains("was loaded before");
+        assertThat(cluster.command("load", "moved", inFolder("run=2")).out()).contains("loaded 0 rows");
+    }
+
+    private String inFolder(String folder) throws IOException {
+        return Files.writeString(Files.createDirectory(files.resolve(folder)).resolve("part.csv"), "id\n7\n")
+                .toString();
     }
 
     @Test

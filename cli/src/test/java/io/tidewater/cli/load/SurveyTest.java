@@ -30,7 +30,7 @@ class SurveyTest {
                     new Column(5, "kwh", ColumnType.decimal(9, 3), true)),
             5);
     private static final LoadOptions DEFAULTS =
-            new LoadOptions(false, Level.REPLICATED, null, null, Set.of(), List.of(), List.of("remarks"));
+            new LoadOptions(false, Level.REPLICATED, null, null, 0, null, Set.of(), List.of(), List.of("remarks"));
 
     @TempDir
     Path directory;
@@ -81,7 +81,7 @@ class SurveyTest {
     @Test
     void anOptionOrAnotherColumnSettlesAnAmbiguity() throws IOException {
         LoadOptions monthFirst = new LoadOptions(
-                false, Level.REPLICATED, null, null, Set.of(Convention.MONTH_FIRST), List.of(), List.of());
+                false, Level.REPLICATED, null, null, 0, null, Set.of(Convention.MONTH_FIRST), List.of(), List.of());
 
         assertThat(read("rows.csv", "meter_id;read_at;kwh\n1.234;01/02/2007;0,5", monthFirst))
                 .containsExactly("1234 2007-01-02T00:00 0.500");
@@ -107,7 +107,7 @@ class SurveyTest {
                 1,01234,1,yes,2027-01-05,2027-01-05 00:00,2027-01-05T10:00Z,+4912345678,12345678901234567890,,NA
                 NA,12345,0.5,FALSE,5 Jan 2027,2027-01-05,2027-01-05T10:00+01,+4912345679,1,,x
                 """);
-        try (Records records = Records.open(file, DEFAULTS, Set.of())) {
+        try (Records records = Records.open(file, DEFAULTS, null)) {
             assertThat(Survey.of(records, null, DEFAULTS, _ -> {}).readings().stream()
                             .map(reading -> reading.name() + " " + reading.type()))
                     .containsExactly(
@@ -127,9 +127,8 @@ class SurveyTest {
 
     private List<String> read(String name, String content, LoadOptions options) throws IOException {
         Path file = Files.writeString(directory.resolve(name), content);
-        Set<String> names = Set.of("meter id", "read at", "kwh");
-        try (Records first = Records.open(file, options, names);
-                Records second = Records.open(file, options, names)) {
+        try (Records first = Records.open(file, options, SCHEMA);
+                Records second = Records.open(file, options, SCHEMA)) {
             Survey.Findings findings = Survey.of(first, SCHEMA, options, _ -> {});
             ColumnBatch batch = new Conversion(SCHEMA, findings.readings(), options)
                     .toBatch(Chunks.of(second).flatMap(List::stream).toList());

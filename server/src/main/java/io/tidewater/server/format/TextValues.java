@@ -151,7 +151,7 @@ public final class TextValues {
         // A last letter also keeps out Java's own suffixes, as in 5d or 5f.
         if (text[end - 1] > '9') {
             return switch (new String(text, start, end - start).toLowerCase(Locale.ROOT)) {
-                case "nan" -> Double.NaN;
+                case "nan", "-nan", "+nan" -> Double.NaN;
                 case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
                 case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
                 default -> throw new IllegalArgumentException();
@@ -160,10 +160,19 @@ public final class TextValues {
         double value = single
                 ? NumberInput.parseFloat(text, start, end - start, true)
                 : NumberInput.parseDouble(text, start, end - start, true);
-        if (Double.isInfinite(value)) {
+        if (Double.isInfinite(value) || (value == 0 && !isZero(text, start, end))) {
             throw new ArithmeticException();
         }
         return value;
+    }
+
+    private static boolean isZero(char[] number, int start, int end) {
+        for (int next = start; next < end && number[next] != 'e' && number[next] != 'E'; next++) {
+            if (number[next] >= '1' && number[next] <= '9') {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static UUID parseUuid(String text) {

@@ -1,0 +1,112 @@
+package io.tidewater.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file's rows, after the columns that its folders give, as in {@code region=north/part-0.parquet}. A folder counts unless the
+ * file has that column itself or the table lacks it.
+ */
+final class FolderRecords implements Records {
+    private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+
+    private final Records file;
+    private final List<String> folderNames = new ArrayList<>();
+    private final List<@Nullable String> folderValues = new ArrayList<>();
+    /** Read early, since only a row tells the names of a JSON file. */
+    private @Nullable Row first;
+
+    /** {@code file} is closed with this. */
+    FolderRecords(Records file, List<String> folders, @Nullable Schema schema) throws IOException {
+        this.file = file;
+        first = file.next();
+        for (String folder : folders) {
+            String name = unescape(folder.substring(0, folder.indexOf('=')));
+            String value = folder.substring(folder.indexOf('=') + 1);
+            String key = Records.comparable(name);
+            boolean inFile = file.names().stream().map(Records::comparable).anyMatch(key::equals);
+            if (!inFile
+                    && (schema == null
+                            || schema.columns().stream()
+                                    .anyMatch(column ->
+                                            Records.comparable(column.name()).equals(key)))) {
+                folderNames.add(name);
+                folderValues.add(value.equals(NULL) ? null : unescape(value));
+            }
+        }
+    }
+
+    /** The folders above a file that are named like {@code column=value}. */
+    static List<String> foldersOf(Path file) {
+        Path path = file.toAbsolutePath().normalize();
+        return StreamSupport.stream(path.spliterator(), false)
+                .limit(path.getNameCount() - 1L)
+                .map(Path::toString)
+                .filter(folder -> folder.indexOf('=') > 0)
+                .toList();
+    }
+
+    /** Unlike a form's, these names have a plus for a plus, and may have a percent sign that escapes nothing. */
+    private static String unescape(String text) {
+        return URLDecoder.decode(text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+    }
+
+    @Override
+    public @Nullable Row next() throws IOException {
+        Row row = first == null ? file.next() : first;
+        first = null;
+        if (row == null) {
+            return null;
+        }
+        List<@Nullable String> values = new ArrayList<>(folderValues);
+        values.addAll(row.values());
+        int added = folderColumnCount();
+        return new Row(values, index -> index < added ? Form.FIELD : row.form(index - added), row.unit(), row.number());
+    }
+
+    @Override
+    public List<String> names() {
+        return Stream.concat(folderNames.stream(), file.names().stream()).toList();
+    }
+
+    @Override
+    public int folderColumnCount() {
+        return folderNames.size();
+    }
+
+    @Override
+    public String headerPlace() {
+        return file.headerPlace();
+    }
+
+    @Override
+    public Optional<ColumnType> declaredType(int index) {
+        return index < folderColumnCount() ? Optional.empty() : file.declaredType(index - folderColumnCount());
+    }
+
+    @Override
+    public boolean suggestsDecimalComma() {
+        return file.suggestsDecimalComma();
+    }
+
+    @Override
+    public Optional<String> passedOver() {
+        return file.passedOver();
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidewater.cli.load;
+
+import io.tidewater.core.schema.ColumnType;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+
+/**
+ * A spelling that fits a type and may yet be something else. A column that has one is read as that type only if another of its
+ * fields, or the user, settles the matter.
+ *
+ * @param settling the conventions with which the user does
+ */
+record Lookalike(Predicate<String> fits, Predicate<String> settles, Set<Convention> settling, String advice) {
+    private static final String OCTET = "(25[0-5]|2[0-4]\\d|1?\\d?\\d)";
+    private static final Predicate<String> GROUPED_FRACTION = whole(".*\\d(,\\d+|\\.(\\d{1,2}|\\d{4,}))");
+
+    private static final Lookalike ADDRESS = number(whole(OCTET + "(\\." + OCTET + "){3}"));
+    private static final Lookalike DIGIT_GROUPS = number(whole("\\+?\\d{1,3}((\\.\\d{3}){2,}|( \\d{3})+)"));
+
+    private static final Lookalike TIME_RANGE = new Lookalike(
+            whole("(?i).* \\d?\\d:\\d\\d[ \u202F]?([AP]M)? ?-\\d\\d(:\\d\\d)?"),
+            whole(".*(Z|\\+[\\d:]+|:\\d\\d:\\d\\d(\\.\\d+)? ?-[\\d:]+)"),
+            Set.of(Convention.OFFSETS),
+            "could be a range of times; if it ends in an offset from UTC, say --offsets");
+
+    private static final Lookalike COUNTRY =
+            new Lookalike("NO"::equals, field -> !field.equals("NO"), Set.of(), "could be a country");
+
+    /** A new column can stay TEXT and lose nothing, so more is doubted while {@code guessing} its type. */
+    static Optional<Lookalike> of(ColumnType type, boolean guessing) {
+        return Optional.ofNullable(
+                switch (type.kind()) {
+                    case INTEGER, BIGINT, REAL, DOUBLE, DECIMAL -> guessing ? DIGIT_GROUPS : ADDRESS;
+                    case TIMESTAMP, TIMESTAMPTZ -> TIME_RANGE;
+                    case BOOLEAN -> guessing ? COUNTRY : null;
+                    case DATE, TEXT, BLOB, UUID -> null;
+                });
+    }
+
+    private static Lookalike number(Predicate<String> fits) {
+        return new Lookalike(
+                fits,
+                GROUPED_FRACTION,
+                Set.of(Convention.POINT, Convention.COMMA),
+                "could be an address; if it is a number, say --decimal comma");
+    }
+
+    private static Predicate<String> whole(String pattern) {
+        return Pattern.compile(pattern).asMatchPredicate();
+    }
+}

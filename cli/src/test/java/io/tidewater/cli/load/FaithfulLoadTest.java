@@ -1,0 +1,197 @@
+package io.tidewater.cli.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.server.format.TextValues;
+import io.tidewater.sql.tree.TypeNames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A load keeps every row and value, or says where it cannot. A case without columns makes its table, and ¶ ends a line. */
+class FaithfulLoadTest {
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ,name,v¶0,a,1¶1,b,2                          |                  |             | a,1¶b,2
+            ,name,v¶0,a,1¶,name,v¶0,b,2                  |                  |             | a,1¶b,2
+            ,v¶0,1.5¶1,2.5                               |                  |             | 1.5¶2.5
+            "","name","v"¶"1",NA,1¶"2","NA",NA           |                  |             | null,1¶NA,null
+            ,v¶4,1¶9,2                                   |                  | unnamed     | 1¶2
+            n,s¶1,""¶"",                                 | n INT, s TEXT    | keep        | 1,¶null,null
+            s¶""¶-¶x                                     |                  |             | ¶-¶x
+            s¶a¶¶b                                       |                  | keep        | a¶null¶b
+            a,b¶1,2¶,¶3,4                                |                  | skip        | 1,2¶3,4
+            a,b¶1,2¶¶3,4¶,¶,                             |                  |             | 1,2¶3,4
+            a, "b"¶1, " x, y"                            |                  |             | 1, x, y
+            a,b¶x,y¶\uFEFFa,b¶z,w                        |                  |             | x,y¶z,w
+            Sales, north¶a,b,c¶x,y,1                     |                  |             | x,y,1
+            From,north¶To,south¶a,b¶x,y                  |                  | line3       | x,y
+            ip,v¶192.168.100.200,1.250¶10.20.30.140,2    |                  |             | 192.168.100.200,1.25¶10.20.30.140,2.0
+            ip,v¶172.116.100.200,1.250                   |                  |             | 172.116.100.200,1.25
+            phone,land¶612 345 678,NO                    |                  |             | 612 345 678,NO
+            v;w¶1.234.567;1¶0,5;2                        |                  |             | 1234567.0,1¶0.5,2
+            v,w¶0.12345678901234567891,0.10000000000000001 |                |             | 0.12345678901234567891,0.1
+            shift¶2027-03-01 08:00-12:00                 |                  |             | 2027-03-01 08:00-12:00
+            t¶2027-03-01 08:00-05:00                     | t TIMESTAMP      | offsets     | 2027-03-01T13:00:00
+            t¶2027-03-01 08:00:00-05:00                  | t TIMESTAMP      |             | 2027-03-01T13:00:00
+            signed¶"Paris, 5 January 2027"               |                  |             | Paris, 5 January 2027
+            d¶03.04.2027                                 | d DATE           |             | 2027-04-03
+            d¶03.04.2027                                 | d DATE           | month-first | 2027-03-04
+            d¶03.04.2027¶03.14.2027                      | d DATE           |             | 2027-03-04¶2027-03-14
+            v¶-nan¶0e-400                                | v DOUBLE         |             | NaN¶0.0
+            """)
+    void csvIsReadAsItIsMeant(String content, @Nullable String columns, @Nullable String option, String rows)
+            throws IOException {
+        assertThat(load(write("rows.csv", content), columns, option)).isEqualTo(rows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            a,b¶1,2¶a,b,c¶3,4,5            | a INT, b INT, c INT | lines 1 and 3 look like headers
+            a,b¶x,y¶a,b,c¶p,q,r¶s,t,u      |                     | lines 1 and 3 look like headers
+            a¶1¶a,b¶2,3¶4,5                | a INT, b INT        | lines 1 and 3 look like headers
+            a,b¶x,y¶b,a¶y,x                | a TEXT, b TEXT      | lines 1 and 3 look like headers
+            x,y¶a,b¶z,w                    | a TEXT, b TEXT      | line 1 could be a row
+            1,2¶a,b,c¶3,4,5                | a INT, b INT, c INT | line 1 could be a row
+            x¶a¶y                          | a TEXT              | line 1 could be a row
+            remark¶oil; gas¶hot; dry       |                     | could be line 1 or line 2
+            Sales, north¶a,b¶x,1¶y,2       |                     | could be line 1 or line 2
+            a,,¶x,y,z¶p,q,r                |                     | could be line 1 or line 2
+            a,,b¶x,y,z                     |                     | line 2: column 2 has the value 'y' but no name
+            ,v¶0,1¶5,2                     |                     | line 3: column 1 has the value '5' but no name
+            a,b¶1,2¶,¶3,4                  |                     | line 3 could be a row without values
+            a,b¶x,y¶-,-                    |                     | line 3 could be a row without values
+            a¶1¶¶2                         |                     | line 3 could be a row without values
+            ip¶192.168.100.200             | ip BIGINT           | line 2, column ip: '192.168.100.200' could be an address
+            t¶2027-03-01 08:00-12:00       | t TIMESTAMPTZ       | line 2, column t: '2027-03-01 08:00-12:00' could be a range
+            ids,v¶"3,4",1.250              |                     | line 2, column v: '1.250' could be
+            v¶1e-60                        | v REAL              | line 2, column v
+            """)
+    void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
+        assertThatThrownBy(() -> load(write("rows.csv", content), columns, null))
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void parquetTextAndBytesKeepTheirContent() throws Exception {
+        Path file = parquet("SELECT 'süd'.encode() AS a, 'wxyz' AS b, -('nan'::DOUBLE) AS c");
+
+        assertThat(load(file, "a TEXT, b BLOB, c DOUBLE", null)).isEqualTo("süd,d3h5eg==,NaN");
+        assertThatThrownBy(() -> load(parquet("SELECT '\\xFF'::BLOB AS a"), "a TEXT", null))
+                .hasMessageContaining("row 1, column a: its bytes are not UTF-8");
+        assertThatThrownBy(() -> load(parquet("SELECT 1234 AS a"), "a BLOB", null))
+                .hasMessageContaining("row 1, column a");
+    }
+
+    @Test
+    void aParquetDecimalThatWouldBeRoundedIsRefused() throws Exception {
+        Path file = parquet("SELECT {'x': [1]} AS nested, 1.5::DECIMAL(38,2) AS wide");
+        // DuckDB writes no more than 38 digits. In the footer, a scale of 2 and that precision read 15 04 15 4C.
+        Files.writeString(
+                file, Files.readString(file, ISO_8859_1).replace("\025\004\025L", "\025\004\025N"), ISO_8859_1);
+
+        assertThatThrownBy(() -> load(file, null, null)).hasMessageContaining("column wide: a decimal of 39 digits");
+    }
+
+    @Test
+    void foldersGiveTheColumnsThatTheFileLacks() throws IOException {
+        Path file = write(
+                "run=1/day=2027-03-01/zone=__HIVE_DEFAULT_PARTITION__/n=5/part.jsonl", "{\"n\": 6, \"more\": [1.50]}");
+
+        assertThat(load(file, "n INT, day DATE, zone TEXT, more TEXT", null)).isEqualTo("6,2027-03-01,null,[1.50]");
+    }
+
+    private Path write(String name, String content) throws IOException {
+        Path file = directory.resolve(name);
+        Files.createDirectories(file.getParent());
+        return Files.writeString(file, content.replace('¶', '\n') + "\n");
+    }
+
+    private Path parquet(String select) throws SQLException {
+        Path file = directory.resolve("rows.parquet");
+        try (Connection database = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = database.createStatement()) {
+            statement.execute("COPY (%s) TO '%s'".formatted(select, file));
+        }
+        return file;
+    }
+
+    private static String load(Path file, @Nullable String columns, @Nullable String option) throws IOException {
+        LoadOptions options = optionsOf(String.valueOf(option));
+        Schema existing = columns == null ? null : schemaOf(Arrays.asList(columns.split(", ")));
+        try (Records first = Records.open(file, options, existing);
+                Records second = Records.open(file, options, existing)) {
+            List<Survey.Reading> readings =
+                    Survey.of(first, existing, options, _ -> {}).readings();
+            Schema schema = existing != null
+                    ? existing
+                    : schemaOf(readings.stream()
+                            .map(reading -> reading.name() + " " + reading.type())
+                            .toList());
+            ColumnBatch batch = new Conversion(schema, readings, options)
+                    .toBatch(Chunks.of(second).flatMap(List::stream).toList());
+            return IntStream.range(0, batch.rowCount())
+                    .mapToObj(row -> schema.columns().stream()
+                            .map(column -> batch.indexOf(column.fieldId()))
+                            .map(index -> index < 0 || batch.column(index).isNull(row)
+                                    ? "null"
+                                    : TextValues.format(batch.column(index), row))
+                            .collect(Collectors.joining(",")))
+                    .collect(Collectors.joining("¶"));
+        }
+    }
+
+    private static LoadOptions optionsOf(String option) {
+        Set<Convention> given = switch (option) {
+            case "offsets" -> Set.of(Convention.OFFSETS);
+            case "month-first" -> Set.of(Convention.MONTH_FIRST);
+            default -> Set.of();
+        };
+        return new LoadOptions(
+                true,
+                Level.REPLICATED,
+                null,
+                null,
+                option.equals("line3") ? 3 : 0,
+                option.equals("keep") || option.equals("skip") ? Boolean.valueOf(option.equals("keep")) : null,
+                given,
+                List.of(),
+                option.equals("unnamed") ? List.of("") : List.of());
+    }
+
+    private static Schema schemaOf(List<String> definitions) {
+        List<Column> columns = new ArrayList<>();
+        for (String definition : definitions) {
+            int space = definition.indexOf(' ');
+            ColumnType type = TypeNames.stored(definition.substring(space + 1)).orElseThrow();
+            columns.add(new Column(
+                    Column.FIRST_USER_FIELD_ID + columns.size(), definition.substring(0, space), type, true));
+        }
+        return new Schema(1, columns, columns.getLast().fieldId());
+    }
+}
