@@ -1,6 +1,10 @@
 """An outside Iceberg reader sees exactly the durable rows."""
 
+import uuid
+
+import pyarrow.parquet
 import pytest
+import urllib3
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import NoSuchTableError
 from samples import COLUMNS, EMPTY, FULL
@@ -49,7 +53,7 @@ def test_each_snapshot_holds_exactly_the_rows_up_to_a_durable_watermark(client, 
         outside = catalog.load_table(f"default.{table}").scan().to_arrow().to_pylist()
         after = client.watermarks(table)["durable"]
 
-        seen = sorted((row["_partition"], row["_position"], row["id"]) for row in outside)
+        seen = sorted((row["_tidewater_partition"], row["_position"], row["id"]) for row in outside)
         ends = {partition: position for partition, position, _ in seen}
         sql = f"SELECT _partition, _position, id FROM {table} ORDER BY 1, 2"
         everything = [tuple(row.values()) for row in client.query(sql).to_dicts()]
@@ -57,6 +61,19 @@ def test_each_snapshot_holds_exactly_the_rows_up_to_a_durable_watermark(client, 
         assert {tuple(row.values()) for row in client.query(sql, at=before["token"]).to_dicts()} <= set(seen)
         if before == after:
             assert len(seen) == client.query(sql, at=after["token"]).arrow.num_rows
+
+
+def test_the_stable_tag_has_a_new_table_s_rows_and_uuids_have_no_bounds_to_misread(client, catalog, table):
+    client.query(f"CREATE TABLE {table} (id UUID) WITH (key = 'id')")
+    for high in (0x10, 0x70, 0xF0):
+        client.producer(table).write([{"id": uuid.UUID(int=high << 120)}], "durable")
+
+    outside = catalog.load_table(f"default.{table}")
+
+    assert outside.scan().use_ref("stable").to_arrow().num_rows == 3
+    for task in outside.scan().plan_files():
+        with outside.io.new_input(task.file.file_path).open() as file:
+            assert not pyarrow.parquet.read_metadata(file).row_group(0).column(2).statistics.has_min_max
 
 
 def test_columns_follow_their_field_ids(client, catalog, table):
@@ -80,6 +97,9 @@ def test_the_catalog_is_read_only_and_names_what_is_missing(client, catalog, tab
     with pytest.raises(NoSuchTableError):
         catalog.load_table("default.missing")
     client.query(f"CREATE TABLE {table} (id INTEGER)")
+    # Iceberg's Java client falls back to a metadata table, such as t.snapshots, only after this error.
+    answer = urllib3.request("GET", f"{catalog.uri}/v1/namespaces/default%1F{table}/tables/snapshots")
+    assert (answer.status, answer.json()["error"]["type"]) == (404, "NoSuchTableException")
     with pytest.raises(NotImplementedError):
         catalog.drop_table(f"default.{table}")
     assert catalog.table_exists(f"default.{table}")

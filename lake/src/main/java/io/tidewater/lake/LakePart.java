@@ -7,6 +7,7 @@ import io.tidewater.lake.catalog.PeerPlanners;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.catalog.VersionTracker;
+import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.commit.StoredTables;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.Keys;
@@ -41,6 +42,7 @@ public final class LakePart implements AutoCloseable {
     private final Tasks tasks = new Tasks();
     private final ObjectStore store;
     private final NodeCatalog versions;
+    private final Lender lender;
     private final SealWriter sealWriter;
     private final MergeWorker mergeWorker;
     private final boolean compacting;
@@ -63,6 +65,7 @@ public final class LakePart implements AutoCloseable {
         this.store = store;
         this.versions = new NodeCatalog(
                 new TableStore(store), cache, tasks, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
+        this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, uploader);
         this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks, sealWriter::isBehind);
         this.roles =
@@ -107,11 +110,15 @@ public final class LakePart implements AutoCloseable {
         return systemTables;
     }
 
-    /** Blocks for the metadata of a version with every commit made before this call. */
-    public Metadata metadata(long tableId, Deadline deadline) {
+    /**
+     * Blocks for the metadata of a version with every commit made before this call, whose objects then stay for {@code
+     * catalog.snapshot_retention}.
+     */
+    public Metadata lend(long tableId, Deadline deadline) {
         try (PinnedVersion current = versions.pinCurrent(tableId, deadline)) {
+            lender.lend(tableId, current.root().version(), deadline);
             String key = Keys.metadata(tableId, current.root().snapshot().commit());
-            return new Metadata(store.locationOf(key), MetadataJson.render(current.root(), store::locationOf));
+            return new Metadata(store.locationOf(key), MetadataJson.renderLent(current.root(), store::locationOf));
         }
     }
 

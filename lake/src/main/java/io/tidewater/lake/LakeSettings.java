@@ -32,8 +32,8 @@ public record LakeSettings(
     private static final Setting<Long> SNAPSHOT_RETENTION = Setting.millis(
             "catalog.snapshot_retention",
             "1h",
-            "How long a snapshot stays readable after the Iceberg tag 'stable' has moved on from it."
-                    + " The tag moves four times in this time.");
+            "How long an outside reader can use a table that it has loaded from the Iceberg catalog."
+                    + " Set it above the time of the longest job.");
     private static final Setting<Boolean> COMPACTION_ENABLED =
             Setting.flag("compaction.enabled", true, "Whether small files are merged into large, ordered ones.");
     private static final Setting<Integer> FAN_IN = Setting.count(
@@ -47,7 +47,7 @@ public record LakeSettings(
             "The most that one merge reads, and at most an eighth of the file cache."
                     + " A merged file of a quarter of this size is not merged again.");
     private static final Setting<Long> GRACE = Setting.millis(
-            "gc.grace", "60s", "How long an outside Iceberg reader can use a snapshot after a newer one is committed.");
+            "gc.grace", "60s", "How long a replaced file stays when no query or outside reader is known to need it.");
     private static final Setting<Long> SWEEP_INTERVAL = Setting.millis(
             "gc.sweep_interval",
             "60s",

@@ -253,11 +253,13 @@ class HandoffTest {
                         "3 meter_id long",
                         "4 at timestamp",
                         "6 note decimal(9, 2)",
-                        "1 _partition int",
+                        "1 _tidewater_partition int",
                         "2 _position long");
-        LakePart.Metadata metadata = cluster.node(1).lake().metadata(Tables.ID, deadline());
-        assertThat(cluster.outside.newInputFile(metadata.location()).newStream())
-                .hasContent(metadata.json());
+        LakePart.Metadata metadata = cluster.node(1).lake().lend(Tables.ID, deadline());
+        var stored = cluster.outside.open(metadata.location());
+        var lent = cluster.outside.open(metadata);
+        assertThat(lent.schemas()).hasToString(stored.schemas().toString());
+        assertThat(lent.snapshots()).containsExactlyElementsOf(stored.snapshots());
         cluster.assertAllDurable();
     }
 

@@ -204,11 +204,11 @@ class UpkeepTest {
         start(Tables.readings(3), "catalog.snapshot_retention", "1h");
         writeFiles(10);
         awaitFiles(1);
-        await("the small files are deleted", () -> dataKeys().size() == 1);
+        await("the small files after the first are deleted", () -> dataKeys().size() == 2);
         var table = cluster.outside.current();
-        assertThat(table.snapshots()).hasSize(2);
+        assertThat(table.snapshots()).hasSize(3);
         assertThat(cluster.outside.rows(table.newScan().useRef(MetadataJson.STABLE_TAG)))
-                .isEmpty();
+                .hasSize(2);
         assertThat(cluster.outside.rows(table.newScan())).hasSize(20);
     }
 
@@ -271,6 +271,7 @@ class UpkeepTest {
     void aDroppedTableIsDeletedOnceNoQueryUsesItAndCannotComeBack() {
         start(Tables.readings(3), "compaction.enabled", "false");
         writeFiles(3);
+        cluster.node(1).lake().lend(Tables.ID, deadline());
         try (TableVersion version = cluster.pinCurrent(2)) {
             cluster.drop();
             // Several of the janitor's rounds.

@@ -22,7 +22,6 @@ import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageLocation;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
@@ -309,7 +308,6 @@ public final class Footer {
         List<Chunk> chunks = new ArrayList<>();
         for (ColumnChunk chunk : group.getColumns()) {
             ColumnMetaData metadata = chunk.getMeta_data();
-            Statistics statistics = metadata.getStatistics();
             long start = metadata.isSetDictionary_page_offset()
                     ? metadata.getDictionary_page_offset()
                     : metadata.getData_page_offset();
@@ -318,12 +316,7 @@ public final class Footer {
                     checksums.readInt(),
                     metadata.getCodec() == CompressionCodec.ZSTD,
                     metadata.getEncodings().getLast(),
-                    statistics.getNull_count() == group.getNum_rows()
-                            ? Extent.Special.EMPTY
-                            : Extent.parse(
-                                    columns.get(chunks.size()).type(),
-                                    statistics.getMin_value(),
-                                    statistics.getMax_value()),
+                    ChunkBounds.read(columns.get(chunks.size()).type(), metadata),
                     new Piece(chunk.getOffset_index_offset(), chunk.getOffset_index_length()),
                     chunk.isSetColumn_index_offset()
                             ? new Piece(chunk.getColumn_index_offset(), chunk.getColumn_index_length())

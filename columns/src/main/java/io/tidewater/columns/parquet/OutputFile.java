@@ -131,6 +131,8 @@ final class OutputFile {
         }
         List<ColumnBounds> bounds = IntStream.range(0, columns.size())
                 .filter(index -> !columns.get(index).name().startsWith(DROPPED_PREFIX))
+                // This is also how the lake tells these files from older ones, whose footers have bounds on UUIDs.
+                .filter(index -> !columns.get(index).type().equals(ColumnType.UUID))
                 .mapToObj(index -> new ColumnBounds(
                         columns.get(index).fieldId(),
                         nullCounts[index],
@@ -154,13 +156,8 @@ final class OutputFile {
                         chunk.uncompressedBytes(),
                         chunk.length(),
                         sizeBytes + chunk.pages().getFirst().offset())
-                .setStatistics(new Statistics()
-                        .setNull_count(chunk.nullCount())
-                        .setMin_value(Storage.boundOf(extent, column.type(), false))
-                        .setMax_value(Storage.boundOf(extent, column.type(), true)));
-        if (extent instanceof Extent.Strings) {
-            metadata.getStatistics().setIs_min_value_exact(false).setIs_max_value_exact(false);
-        }
+                .setStatistics(new Statistics().setNull_count(chunk.nullCount()));
+        ChunkBounds.write(column.type(), extent, metadata);
         if (chunk.encoding() == Encoding.RLE_DICTIONARY) {
             metadata.setDictionary_page_offset(sizeBytes);
         }
@@ -217,12 +214,12 @@ final class OutputFile {
         return ByteBuffer.wrap(bytes == null ? new byte[0] : bytes);
     }
 
-    /** Iceberg's form differs from Parquet's for decimals, and its readers disagree on the order of UUIDs. */
+    /** Iceberg's form differs from Parquet's for decimals. */
     private byte @Nullable [] icebergBound(int index, boolean upper) {
         ColumnType type = columns.get(index).type();
         if (type.kind() == ColumnType.Kind.DECIMAL && extents[index] instanceof Extent.Numbers numbers) {
             return BigInteger.valueOf(upper ? numbers.upper() : numbers.lower()).toByteArray();
         }
-        return type.kind() == ColumnType.Kind.UUID ? null : Storage.boundOf(extents[index], type, upper);
+        return Storage.boundOf(extents[index], type, upper);
     }
 }

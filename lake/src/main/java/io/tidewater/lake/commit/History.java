@@ -46,7 +46,8 @@ public final class History {
     }
 
     private static boolean isStale(Snapshot kept, Snapshot current, long nowMillis, long retentionMillis) {
+        boolean gainsFirstRows = kept.totalRows() == 0 && current.totalRows() > 0;
         return current.filesVersion() > kept.version()
-                && nowMillis - kept.timestampMillis() >= retentionMillis / SNAPSHOTS_PER_RETENTION;
+                && (gainsFirstRows || nowMillis - kept.timestampMillis() >= retentionMillis / SNAPSHOTS_PER_RETENTION);
     }
 }

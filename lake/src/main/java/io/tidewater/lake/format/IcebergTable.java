@@ -4,17 +4,36 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
-import java.util.UUID;
+import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
-/** A table's definition in Iceberg's terms. Field IDs carry over unchanged. */
+/** A table's definition in Iceberg's terms. Field IDs carry over unchanged, and so do names that Iceberg does not reserve. */
 final class IcebergTable {
     static final int UNSPLIT_SPEC_ID = 0;
     static final int DAY_SPEC_ID = 1;
+
+    /**
+     * Iceberg's metadata columns. Spark refuses to read a column with one of these names. The list is spelled out, since
+     * a newer library must not rename a user's column.
+     */
+    private static final Set<String> RESERVED = Set.of(
+            "_change_ordinal",
+            "_change_type",
+            "_commit_snapshot_id",
+            "_deleted",
+            "_file",
+            "_last_updated_sequence_number",
+            "_partition",
+            "_pos",
+            "_row_id",
+            "_spec_id");
+
+    private static final String RENAMED_PREFIX = "_tidewater";
 
     private IcebergTable() {}
 
@@ -24,11 +43,11 @@ final class IcebergTable {
     }
 
     static Schema schema(TableDefinition table, int schemaVersion) {
-        List<Types.NestedField> fields = Stream.concat(
-                        table.schema(schemaVersion).columns().stream(), Stream.of(Column.PARTITION, Column.POSITION))
+        List<Column> columns = table.schema(schemaVersion).columns();
+        List<Types.NestedField> fields = Stream.concat(columns.stream(), Stream.of(Column.PARTITION, Column.POSITION))
                 .map(column -> column.nullable()
-                        ? Types.NestedField.optional(column.fieldId(), column.name(), type(column.type()))
-                        : Types.NestedField.required(column.fieldId(), column.name(), type(column.type())))
+                        ? Types.NestedField.optional(column.fieldId(), name(column, columns), type(column.type()))
+                        : Types.NestedField.required(column.fieldId(), name(column, columns), type(column.type())))
                 .toList();
         return new Schema(schemaId(schemaVersion), fields);
     }
@@ -39,13 +58,22 @@ final class IcebergTable {
         if (!byDay) {
             return spec.withSpecId(UNSPLIT_SPEC_ID).build();
         }
-        String name = "_day";
-        while (schema.findField(name) != null) {
-            name = "_" + name;
-        }
+        String name = unusedName("_day", table.schema().columns());
         return spec.withSpecId(DAY_SPEC_ID)
-                .day(table.timeColumn().orElseThrow().name(), name)
+                .day(schema.findColumnName(table.timeFieldId()), name)
                 .build();
+    }
+
+    private static String name(Column column, List<Column> all) {
+        return RESERVED.contains(column.name().toLowerCase(Locale.ROOT))
+                ? unusedName(RENAMED_PREFIX + column.name(), all)
+                : column.name();
+    }
+
+    private static String unusedName(String wanted, List<Column> columns) {
+        return columns.stream().anyMatch(column -> column.name().equalsIgnoreCase(wanted))
+                ? unusedName("_" + wanted, columns)
+                : wanted;
     }
 
     private static Type type(ColumnType type) {

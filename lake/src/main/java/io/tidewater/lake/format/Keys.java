@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * The names of a table's objects. Apart from the pointer, each name is used once and starts with a version number, by
+ * The names of a table's objects. Apart from the pointer and the loans, each name is used once and starts with a version number, by
  * which garbage collection judges it:
  *
  * <ul>
@@ -35,6 +35,10 @@ public final class Keys {
 
     public static String pointer(long tableId) {
         return table(tableId) + "pointer";
+    }
+
+    public static String loans(long tableId) {
+        return table(tableId) + "loans";
     }
 
     public static String dropped(long tableId) {

@@ -17,17 +17,28 @@ import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableProperties;
 
 /** Renders a version as Iceberg v2 table metadata. Iceberg's own builder would reassign field IDs. */
 public final class MetadataJson {
-    /** The tag on the newest long-lived snapshot. */
+    /** The tag on the newest snapshot that is sure to stay. */
     public static final String STABLE_TAG = "stable";
 
     private static final int FIRST_PARTITION_FIELD_ID = 1_000;
 
     private MetadataJson() {}
 
+    /** For the store, from where a reader can take it unseen. */
     public static String render(Root root, UnaryOperator<String> locate) {
+        return render(root, root.kept().getLast(), locate);
+    }
+
+    /** For a reader to whom the version has been lent. */
+    public static String renderLent(Root root, UnaryOperator<String> locate) {
+        return render(root, root.snapshot(), locate);
+    }
+
+    private static String render(Root root, Snapshot stable, UnaryOperator<String> locate) {
         TableDefinition table = root.table();
         String folder = locate.apply(Keys.table(table.id()));
         ObjectNode json = JsonNodeFactory.instance
@@ -42,9 +53,11 @@ public final class MetadataJson {
                 .put("last-updated-ms", root.snapshot().timestampMillis())
                 .put("current-snapshot-id", root.version());
         addLayout(json, table);
-        addSnapshots(json, root, locate);
+        addSnapshots(json, root, stable, locate);
         json.putObject("properties")
                 .put("gc.enabled", "false")
+                // Before Iceberg 1.10, Spark's vectorized reader fails on DELTA_BINARY_PACKED.
+                .put(TableProperties.PARQUET_VECTORIZATION_ENABLED, "false")
                 .put(
                         "tidewater.root",
                         locate.apply(Keys.root(table.id(), root.snapshot().commit())));
@@ -72,12 +85,10 @@ public final class MetadataJson {
         json.putArray("sort-orders").addObject().put("order-id", 0).putArray("fields");
     }
 
-    private static void addSnapshots(ObjectNode json, Root root, UnaryOperator<String> locate) {
+    private static void addSnapshots(ObjectNode json, Root root, Snapshot stable, UnaryOperator<String> locate) {
         ObjectNode refs = json.putObject("refs");
         refs.putObject("main").put("snapshot-id", root.version()).put("type", "branch");
-        refs.putObject(STABLE_TAG)
-                .put("snapshot-id", root.kept().getLast().version())
-                .put("type", "tag");
+        refs.putObject(STABLE_TAG).put("snapshot-id", stable.version()).put("type", "tag");
         ArrayNode snapshots = json.putArray("snapshots");
         Stream.concat(root.kept().stream(), Stream.of(root.snapshot()))
                 .distinct()

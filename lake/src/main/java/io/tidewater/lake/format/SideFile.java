@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
 public enum SideFile {
     ROOT(0x54575254), // TWRT
     STATE(0x54575354), // TWST
+    LOANS(0x54574C4E), // TWLN
     /** Only on nodes' disks. */
     VERSION(0x54575653); // TWVS
 

@@ -2,8 +2,11 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.commit.Lender;
+import io.tidewater.lake.format.Loans;
 import io.tidewater.lake.task.Loop;
 import io.tidewater.lake.task.Tasks;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
@@ -18,23 +21,32 @@ final class Collector implements AutoCloseable {
     private final Garbage garbage;
     private final PinSurvey pins;
     private final LongAdder deleted;
+    private final Lender lender;
     private final Loop loop;
+
+    /** As they were last read. Owned by the loop. */
+    private Loans loans = Loans.NONE;
 
     Collector(CommitterTerm duty, Garbage garbage) {
         this.duty = duty;
         this.garbage = garbage;
         this.pins = new PinSurvey(duty.tableId(), duty.node().peers(), duty.cluster(), duty.settings());
         this.deleted = duty.node().metrics().counter("lake_deleted_objects_total", "Objects deleted as garbage");
+        this.lender = new Lender(duty.backgroundStore(), duty.settings().snapshotRetentionMillis());
         this.loop = new Loop("Collecting the garbage of table " + duty.tableId());
         loop.start(duty.tasks(), duty.pinned(this::round));
     }
 
     private long round(KnownVersion current) {
         Garbage.Horizon horizon = garbage.observe(current.root(), Tasks.nowMillis());
-        if (!garbage.deletable(horizon, List.of()).isEmpty()) {
+        if (!garbage.deletable(horizon, lent()).isEmpty()) {
             // A committer that is cut off from the controller may not know all the nodes that have to be asked.
             duty.committer().confirmStanding();
-            List<String> keys = garbage.deletable(horizon, pins.ask(horizon.version(), current.version()));
+            List<Garbage.Versions> inUse = new ArrayList<>(pins.ask(horizon.version(), current.version()));
+            // In this order, since a node gives up its pin once it has stored the loan.
+            loans = lender.loans(duty.tableId(), Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
+            inUse.addAll(lent());
+            List<String> keys = garbage.deletable(horizon, inUse);
             keys.stream().gather(Gatherers.windowFixed(KEYS_PER_DELETE)).forEach(some -> {
                 duty.backgroundStore().delete(some, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
                 garbage.deleted(some);
@@ -42,6 +54,12 @@ final class Collector implements AutoCloseable {
             });
         }
         return Math.clamp(duty.settings().graceMillis() / 10, 50, 5_000);
+    }
+
+    private List<Garbage.Versions> lent() {
+        return loans.running(System.currentTimeMillis(), duty.settings().snapshotRetentionMillis()).stream()
+                .map(loan -> new Garbage.Versions(loan.first(), loan.last()))
+                .toList();
     }
 
     @Override

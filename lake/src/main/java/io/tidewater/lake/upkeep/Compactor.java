@@ -55,6 +55,7 @@ final class Compactor implements AutoCloseable {
     private volatile long oldestBasis = Long.MAX_VALUE;
 
     // Owned by the loop.
+    private final OutdatedFiles outdated = new OutdatedFiles();
     private final List<Running> running = new ArrayList<>();
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
@@ -115,6 +116,9 @@ final class Compactor implements AutoCloseable {
             busy.add(entry.key());
             jobs.add(policy.job(root, List.of(entry)));
         }
+        outdated.next(version).stream()
+                .filter(entry -> busy.add(entry.key()))
+                .forEach(entry -> jobs.add(policy.job(root, List.of(entry))));
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
         int nodes = duty.cluster().state().members().size();
         if (duty.settings().compactionEnabled()) {

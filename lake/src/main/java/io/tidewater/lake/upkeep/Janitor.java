@@ -85,6 +85,7 @@ public final class Janitor implements AutoCloseable {
         });
         table.notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
         if (!found.get()) {
+            delete(List.of(Keys.loans(tableId)));
             delete(List.of(Keys.dropped(tableId)));
         }
         return !found.get();

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     /** While this is set, each key's copy is cut short until it is forgotten. */
     public volatile boolean copiesDamaged;
+
+    /** The next file that is written lists these bounds too. */
+    public final AtomicReference<List<ColumnBounds>> moreBounds = new AtomicReference<>(List.of());
 
     private final Set<String> forgotten = ConcurrentHashMap.newKeySet();
 
@@ -123,8 +127,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "No space left on device");
         }
         byte[] bytes = Row.toBytes(rows);
-        return new Written(
-                unchecked(() -> Files.write(scratchFile(), bytes)), bytes.length, rows.size(), boundsOf(rows), day);
+        List<ColumnBounds> bounds = new ArrayList<>(boundsOf(rows));
+        bounds.addAll(moreBounds.getAndSet(List.of()));
+        return new Written(unchecked(() -> Files.write(scratchFile(), bytes)), bytes.length, rows.size(), bounds, day);
     }
 
     private static <T> T unchecked(Callable<T> work) {

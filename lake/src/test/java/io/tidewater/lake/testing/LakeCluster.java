@@ -237,6 +237,7 @@ public final class LakeCluster implements AutoCloseable {
             Set<String> needed = new HashSet<>(root.metadataKeys());
             files(version).forEach(file -> needed.add(file.key()));
             needed.add(Keys.pointer(Tables.ID));
+            needed.add(Keys.loans(Tables.ID));
             // The stable snapshot has the same data files, and metadata of its own.
             long stable = root.kept().getLast().version();
             return store.keys(Keys.table(Tables.ID)).stream()

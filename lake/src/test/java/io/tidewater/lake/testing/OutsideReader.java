@@ -1,5 +1,6 @@
 package io.tidewater.lake.testing;
 
+import io.tidewater.lake.LakePart;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.List;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableScan;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
@@ -31,6 +33,13 @@ public final class OutsideReader implements FileIO {
 
     public Table open(String metadataLocation) {
         return new BaseTable(new StaticTableOperations(metadataLocation, this), "readings");
+    }
+
+    /** From the catalog's answer, as its clients do. */
+    public Table open(LakePart.Metadata lent) {
+        return new BaseTable(
+                new StaticTableOperations(TableMetadataParser.fromJson(lent.location(), lent.json()), this),
+                "readings");
     }
 
     public List<String> locations(TableScan scan) {

@@ -18,6 +18,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Extent;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
@@ -47,6 +48,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -241,6 +244,22 @@ class TableFilesTest {
                         numbers.nullCount(),
                         texts.lower(),
                         texts.upper());
+    }
+
+    @Test
+    void boundsOnUuidsAreKeptWhereOnlyTidewaterLooks() {
+        Schema schema = SampleRows.schema(1, UUID);
+        BatchBuilder builder = new BatchBuilder(schema.columns());
+        builder.addRow(new java.util.UUID(1, 1)).addRow(new java.util.UUID(-1, 1));
+        Written file = seal(SampleRows.table(1, 0, 3, schema), List.of(new HotBatch(0, 1, builder.build(), 0, 2)));
+
+        assertThat(file.bounds()).extracting(ColumnBounds::fieldId).containsExactly(1, 2);
+        ColumnMetaData chunk = new ColumnMetaData().setNum_values(2).setStatistics(new Statistics());
+        ChunkBounds.write(UUID, new Extent.Strings(new byte[] {1}, new byte[] {-1}), chunk);
+        assertThat(chunk.getStatistics()).isEqualTo(new Statistics());
+        assertThat(ChunkBounds.read(UUID, chunk))
+                .usingRecursiveComparison()
+                .isEqualTo(new Extent.Strings(new byte[] {1}, new byte[] {-1}));
     }
 
     @Test

@@ -39,7 +39,9 @@ public final class IcebergEndpoints {
     private static void add(HttpRoutes routes, String path, BiFunction<Exchange, List<String>, ObjectNode> answer) {
         routes.add("GET", PREFIX + path, (exchange, names) -> {
             if (!names.isEmpty() && !names.getFirst().equals(NAMESPACE)) {
-                fail(exchange, 404, "NoSuchNamespaceException", "The only namespace is " + NAMESPACE);
+                // Iceberg's client tries t.snapshots as a table of that namespace first, and expects this answer.
+                String type = names.size() > 1 ? "NoSuchTableException" : "NoSuchNamespaceException";
+                fail(exchange, 404, type, "The only namespace is " + NAMESPACE);
                 return;
             }
             try {
@@ -105,7 +107,10 @@ public final class IcebergEndpoints {
         Deadline deadline = Deadline.afterMillis(TIMEOUT_MILLIS);
         TableDefinition table = services.tables().byName(name, deadline).join().definition();
         exchange.access().require(Access.Right.READ, table);
-        LakePart.Metadata metadata = lake.metadata(table.id(), deadline);
+        if (exchange.method().equals("HEAD")) {
+            return Json.object();
+        }
+        LakePart.Metadata metadata = lake.lend(table.id(), deadline);
         ObjectNode body = Json.object()
                 .put("metadata-location", metadata.location())
                 .putRawValue("metadata", new RawValue(metadata.json()));

@@ -1,0 +1,62 @@
+package io.tidewater.lake.format;
+
+import io.tidewater.core.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The versions of one table that the catalog has handed to outside readers, whose objects must stay. A reader never says
+ * that it has finished, so a loan runs out by the wall clock. A wrong clock can only fail a reader or keep garbage longer.
+ *
+ * @param all oldest first, some of which may have run out
+ */
+public record Loans(List<Loan> all) {
+    public static final Loans NONE = new Loans(List.of());
+
+    /** Readers that come within this share of the retention time share a loan, so about five run at once. */
+    private static final int WINDOWS_PER_RETENTION = 4;
+
+    /** The list is cut by length and not by time, so that a node whose clock is wrong cannot end others' loans. */
+    private static final int MAX_LOANS = 16;
+
+    /** The versions from {@code first} to {@code last}, inclusive, lent in the window that began at this time. */
+    public record Loan(long first, long last, long sinceMillis) {
+        private boolean isWithin(long millis, long nowMillis) {
+            return Math.abs(nowMillis - sinceMillis) < millis;
+        }
+    }
+
+    public static Loans fromBytes(String key, byte[] bytes) {
+        return Records.fromBytes(SideFile.LOANS.unwrap(key, bytes), Loans.class);
+    }
+
+    public byte[] toBytes() {
+        return SideFile.LOANS.wrap(List.of(Records.toBytes(this)));
+    }
+
+    /** Loans under which this version stays for the retention time from now. They equal these if it does already. */
+    public Loans with(long version, long nowMillis, long retentionMillis) {
+        List<Loan> next = new ArrayList<>(all);
+        for (int index = next.size() - 1; index >= 0; index--) {
+            Loan loan = next.get(index);
+            if (loan.isWithin(windowMillis(retentionMillis), nowMillis)) {
+                next.set(
+                        index,
+                        new Loan(Math.min(loan.first(), version), Math.max(loan.last(), version), loan.sinceMillis()));
+                return new Loans(next);
+            }
+        }
+        next.add(new Loan(version, version, nowMillis));
+        return new Loans(List.copyOf(next.subList(Math.max(0, next.size() - MAX_LOANS), next.size())));
+    }
+
+    public List<Loan> running(long nowMillis, long retentionMillis) {
+        return all.stream()
+                .filter(loan -> loan.isWithin(windowMillis(retentionMillis) + retentionMillis, nowMillis))
+                .toList();
+    }
+
+    private static long windowMillis(long retentionMillis) {
+        return Math.max(1, retentionMillis / WINDOWS_PER_RETENTION);
+    }
+}

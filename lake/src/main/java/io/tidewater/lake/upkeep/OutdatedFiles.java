@@ -1,0 +1,56 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.catalog.KnownVersion;
+import io.tidewater.lake.format.Bounds;
+import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.ManifestRef;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Finds the files that must be written again because release 0.2.0 or an earlier one gave their UUIDs bounds in the
+ * footer, by which Iceberg's Java reader skips rows that match. Only those releases listed UUID columns in a manifest's
+ * statistics. One thread uses it.
+ */
+final class OutdatedFiles {
+    /** So few are rewritten at once that a table's whole history does not crowd out its fresh files. */
+    private static final int AT_ONCE = 2;
+
+    /** A round reads no more manifests than this. */
+    private static final int MAX_MANIFESTS = 16;
+
+    /** The manifests that are known to list none. */
+    private final Set<String> clean = new HashSet<>();
+
+    /** The next few, which stay the same until they are replaced. It may block on the store. */
+    List<FileEntry> next(KnownVersion version) {
+        List<Column> uuids = version.root().table().schema().columns().stream()
+                .filter(column -> column.type().equals(ColumnType.UUID))
+                .toList();
+        if (uuids.isEmpty()) {
+            return List.of();
+        }
+        List<ManifestRef> manifests = version.root().manifests();
+        clean.retainAll(manifests.stream().map(ManifestRef::key).collect(Collectors.toSet()));
+        Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+        for (ManifestRef ref : manifests.stream()
+                .filter(ref -> !clean.contains(ref.key()))
+                .limit(MAX_MANIFESTS)
+                .toList()) {
+            List<FileEntry> outdated = version.entries(ref, deadline).stream()
+                    .filter(entry -> uuids.stream().anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null))
+                    .limit(AT_ONCE)
+                    .toList();
+            if (!outdated.isEmpty()) {
+                return outdated;
+            }
+            clean.add(ref.key());
+        }
+        return List.of();
+    }
+}

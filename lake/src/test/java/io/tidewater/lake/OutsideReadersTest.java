@@ -1,0 +1,119 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Loans;
+import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutsideReadersTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void aLentSnapshotOutlastsCompactionAndTheNodeThatLentIt() {
+        try (LakeCluster cluster =
+                new LakeCluster(directory, 3, Tables.readings(1), "gc.grace", "0ms", "gc.sweep_interval", "50ms")) {
+            IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
+            Table lent = cluster.outside.open(cluster.node(2).lake().lend(Tables.ID, deadline()));
+            cluster.kill(2);
+            cluster.setState(2, Member.State.GONE);
+            cluster.setCommitter(1);
+            cluster.publish();
+            cluster.writeDurably(0, 3);
+            List<String> later = cluster.currentFiles().stream()
+                    .map(DataFile::key)
+                    .filter(key -> Keys.version(key) >= lent.currentSnapshot().snapshotId())
+                    .toList();
+            IntStream.range(4, 8).forEach(row -> cluster.writeDurably(0, row));
+
+            await(
+                    "files that only later versions had are deleted",
+                    () -> cluster.currentFiles().size() == 1
+                            && cluster.store.keys("tables/").stream().noneMatch(later::contains));
+
+            assertThat(cluster.outside.rows(lent.newScan())).hasSize(3);
+            assertThat(cluster.outside.rows(lent.newScan().useRef(MetadataJson.STABLE_TAG)))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    void aLoanRunsForTheRetentionTimeAndAtMostAQuarterMore() {
+        Loans loans = Loans.NONE;
+        for (long minute = 1; minute < 500; minute++) {
+            loans = loans.with(minute, minute, 60);
+            assertThat(loans.with(minute, minute, 60)).isEqualTo(loans);
+            List<Loans.Loan> running = loans.running(minute, 60);
+            assertThat(running.getFirst().first()).isBetween(minute - 75, Math.max(1, minute - 60));
+            assertThat(running.stream()
+                            .mapToLong(loan -> loan.last() - loan.first() + 1)
+                            .sum())
+                    .isEqualTo(minute - running.getFirst().first() + 1);
+        }
+        assertThat(loans.with(500, 100_000, 60).running(500, 60)).isEqualTo(loans.running(500, 60));
+        assertThat(loans.all()).hasSizeLessThan(20);
+    }
+
+    @Test
+    void noColumnHasANameThatIcebergReserves() {
+        TableDefinition table = Tables.withColumns(
+                Tables.readings(1),
+                List.of(
+                        Tables.KEY,
+                        new Column(4, "_pos", ColumnType.TIMESTAMP, true),
+                        new Column(5, "_File", ColumnType.TEXT, true),
+                        new Column(6, "_tidewater_partition", ColumnType.TEXT, true)));
+        try (LakeCluster cluster = new LakeCluster(directory, 1, table)) {
+            Table outside = cluster.outside.current();
+            assertThat(outside.schema().columns())
+                    .extracting(Types.NestedField::name)
+                    .noneMatch(MetadataColumns::isMetadataColumn)
+                    .containsExactly(
+                            "meter_id",
+                            "_tidewater_pos",
+                            "_tidewater_File",
+                            "_tidewater_partition",
+                            "__tidewater_partition",
+                            "_position");
+            assertThat(outside.spec().fields().getFirst().sourceId()).isEqualTo(4);
+            assertThat(outside.properties()).containsEntry("read.parquet.vectorization.enabled", "false");
+        }
+    }
+
+    @Test
+    void filesOfEarlierReleasesWithUuidsAreWrittenAgain() {
+        TableDefinition table = Tables.withColumns(
+                Tables.readings(1), List.of(Tables.KEY, Tables.TIME, new Column(5, "id", ColumnType.UUID, true)));
+        try (LakeCluster cluster = new LakeCluster(directory, 1, table, "compaction.enabled", "false")) {
+            cluster.writeDurably(0, 1);
+            cluster.node(0).files().moreBounds.set(List.of(new ColumnBounds(5, 0, null, null)));
+            cluster.writeDurably(0, 2, 3);
+
+            await("a file is rewritten", () -> cluster.currentFiles().stream().anyMatch(file -> file.level() > 0));
+
+            assertThat(cluster.currentFiles())
+                    .extracting(file -> file.rowCount() + " at level " + file.level())
+                    .containsExactlyInAnyOrder("1 at level 0", "2 at level 1");
+            cluster.assertAllDurable();
+        }
+    }
+}
