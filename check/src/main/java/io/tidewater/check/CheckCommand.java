@@ -1,5 +1,6 @@
 package io.tidewater.check;
 
+import io.tidewater.check.fault.Clocks;
 import io.tidewater.check.fault.FaultKind;
 import io.tidewater.check.fault.Network;
 import io.tidewater.check.rule.Judge;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +27,7 @@ import picocli.CommandLine.Spec;
 @Command(
         description = {
             "Run a cluster under load and faults, and check every answer against the guarantees.",
-            "It exits with 1 if any was broken. Network cuts need Linux, root, nft, ip and setpriv."
+            "It exits with 1 if any was broken. Network cuts need Linux, root, nft, ip and setpriv. Clock jumps need Linux and cc."
         })
 public abstract class CheckCommand implements Callable<Integer> {
     @Spec
@@ -65,18 +67,38 @@ public abstract class CheckCommand implements Callable<Integer> {
             kinds.removeIf(CheckCommand::isCut);
             cuts = false;
         }
-        Testbed testbed = testbed(directory, options, cuts ? Network::launcherOf : _ -> List.of());
+        Clocks clocks = kinds.contains(FaultKind.CLOCK_JUMP) ? clocksIn(directory) : null;
+        if (clocks == null) {
+            kinds.remove(FaultKind.CLOCK_JUMP);
+        }
+        Testbed testbed = testbed(directory, options, launcher(cuts, clocks));
         Path history = directory.resolve("history.jsonl.gz");
         out().printf(
                         "tidewater %s%nThe history and the logs are in %s%n",
                         String.join(" ", options.toArguments()), directory);
-        new Run(options, testbed, cuts ? new Network(testbed) : null, out()).play(kinds, history);
+        new Run(options, testbed, cuts ? new Network(testbed) : null, clocks, out()).play(kinds, history);
         int exitCode = judge(history);
         if (exitCode == 0) {
             testbed.nodes().forEach(testbed::wipe);
             testbed.wipe(Testbed.STORE);
         }
         return exitCode;
+    }
+
+    private @Nullable Clocks clocksIn(Path directory) {
+        try {
+            return new Clocks(directory.resolve("clocks"));
+        } catch (IOException e) {
+            out().println("Clock jumps are left out, since they cannot be made here: " + e.getMessage());
+            return null;
+        }
+    }
+
+    private static Function<String, List<String>> launcher(boolean cuts, @Nullable Clocks clocks) {
+        return name -> Stream.concat(
+                        cuts ? Network.launcherOf(name).stream() : Stream.empty(),
+                        clocks == null ? Stream.empty() : clocks.launcherOf(name).stream())
+                .toList();
     }
 
     private int judge(Path history) throws IOException {

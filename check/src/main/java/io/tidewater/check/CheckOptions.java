@@ -1,11 +1,14 @@
 package io.tidewater.check;
 
 import io.tidewater.check.fault.FaultKind;
+import io.tidewater.check.history.KeyType;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,27 @@ public final class CheckOptions {
             description = "About how many batches to begin each second. Default: 200")
     int rate = 200;
 
+    @Option(
+            names = "--finders",
+            paramLabel = "N",
+            description = "Clients that make short reads, each up to 65 a second. Default: 2")
+    int finders = 2;
+
+    @Option(
+            names = "--key-type",
+            paramLabel = "TYPE",
+            description = "Of the table's key: BIGINT or TEXT. Default: TEXT if the seed is even")
+    private @Nullable KeyType keyType;
+
+    @Option(names = "--open", description = "Let every client in, and so leave out API keys.")
+    boolean open;
+
+    @Option(
+            names = "--lib",
+            paramLabel = "D",
+            description = "Run the nodes from the jars in this folder, such as another release's lib.")
+    private @Nullable Path lib;
+
     @Option(names = "--partitions", paramLabel = "N", description = "Of the table. Default: 12")
     int partitions = 12;
 
@@ -67,7 +91,8 @@ public final class CheckOptions {
             paramLabel = "KIND",
             split = ",",
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                    + " empty-disk, old-disk, corrupt-disk, lose-all-disks, drain, replace and store.")
+                    + " minority-cut, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks, paused-survivors,"
+                    + " stopped-survivors, disk-from-before-restore, second-cluster, drain, replace and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
@@ -91,6 +116,19 @@ public final class CheckOptions {
         return voters;
     }
 
+    public boolean isOpen() {
+        return open;
+    }
+
+    /** What to put before a node's command, so that it runs the build under test. */
+    public List<String> buildLauncher() {
+        return lib == null ? List.of() : List.of("env", "CLASSPATH=" + lib.toAbsolutePath() + "/*");
+    }
+
+    KeyType keyType() {
+        return Objects.requireNonNullElse(keyType, seed % 2 == 0 ? KeyType.TEXT : KeyType.BIGINT);
+    }
+
     /** 0 for any. */
     public int port() {
         return port;
@@ -107,19 +145,26 @@ public final class CheckOptions {
             throw new IllegalArgumentException(
                     "--seconds, --rate, --partitions and --producers must be positive, and --producers at most 10,000");
         }
+        if (finders < 0) {
+            throw new IllegalArgumentException("--finders cannot be negative");
+        }
+        if (lib != null && !Files.isDirectory(lib)) {
+            throw new IllegalArgumentException("--lib must be a folder of jars, and there is none at " + lib);
+        }
         if ((voters != 3 && voters != 5) || voters > nodes) {
             throw new IllegalArgumentException("--voters must be 3 or 5, and at most --nodes");
         }
         if (!faultKinds().stream().allMatch(this::isPossible)) {
             throw new IllegalArgumentException(
-                    "drain needs --nodes 4 or more, so that the replicas have somewhere to go, and replace a node that is no voter");
+                    "drain needs --nodes 4 or more, minority-cut 5 or more, and replace and the survivors a node that is no voter");
         }
     }
 
     private boolean isPossible(FaultKind kind) {
         return switch (kind) {
             case DRAIN -> nodes > REPLICAS;
-            case REPLACE -> nodes > voters;
+            case MINORITY_CUT -> nodes >= 5;
+            case REPLACE, PAUSED_SURVIVORS, STOPPED_SURVIVORS -> nodes > voters;
             default -> true;
         };
     }
@@ -141,12 +186,20 @@ public final class CheckOptions {
                 "--seed=" + seed,
                 "--producers=" + producers,
                 "--rate=" + rate,
+                "--finders=" + finders,
+                "--key-type=" + keyType(),
                 "--partitions=" + partitions,
                 "--nodes=" + nodes,
                 "--voters=" + voters,
                 "--faults=" + String.join(",", faults)));
         if (tight) {
             arguments.add("--tight");
+        }
+        if (open) {
+            arguments.add("--open");
+        }
+        if (lib != null) {
+            arguments.add("--lib=" + lib);
         }
         settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         return arguments;

@@ -1,10 +1,12 @@
 package io.tidewater.check;
 
 import io.tidewater.check.client.Http;
+import io.tidewater.check.fault.Clocks;
 import io.tidewater.check.fault.FaultKind;
 import io.tidewater.check.fault.Injector;
 import io.tidewater.check.fault.Network;
 import io.tidewater.check.fault.Progress;
+import io.tidewater.check.fault.Restores;
 import io.tidewater.check.fault.Schedule;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Event;
@@ -23,7 +25,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One run, from starting the cluster to killing it. It leaves a history and passes no judgment. */
-record Run(CheckOptions options, Testbed testbed, @Nullable Network network, PrintWriter out) {
+record Run(
+        CheckOptions options,
+        Testbed testbed,
+        @Nullable Network network,
+        @Nullable Clocks clocks,
+        PrintWriter out) {
     private static final long STOP_MILLIS = 10_000;
     private static final long DDL_MILLIS = 60_000;
 
@@ -57,7 +64,7 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
             history.record(event);
             out.printf("%7.1f s  %s%n", history.nowMicros() / 1e6, describe(event, history.nowMicros()));
         };
-        Workload workload = new Workload(testbed, http, history, options.partitions, seeds.split());
+        Workload workload = new Workload(testbed, http, history, options.partitions, options.keyType(), seeds.split());
         Progress progress = new Progress(testbed, http, history, workload, events);
         testbed.start(Testbed.STORE);
         testbed.nodes().forEach(testbed::start);
@@ -66,8 +73,9 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
         }
         createSchema(http);
         try {
-            workload.start(options.producers, options.rate);
-            Injector injector = new Injector(testbed, network, http, history, progress, events);
+            workload.start(options.producers, options.rate, options.finders);
+            Restores restores = new Restores(testbed, options.voters, history, progress, events);
+            Injector injector = new Injector(testbed, network, clocks, restores, http, history, progress, events);
             Schedule schedule = new Schedule(kinds, testbed.nodes(), injector, progress, seeds.split());
             boolean whole = progress.awaitRecovery();
             long endMicros = history.nowMicros() + options.seconds * 1_000_000L;
@@ -83,7 +91,7 @@ record Run(CheckOptions options, Testbed testbed, @Nullable Network network, Pri
     }
 
     private void createSchema(Http http) throws IOException {
-        for (String sql : Schema.statements(options.partitions)) {
+        for (String sql : Schema.statements(options.partitions, options.keyType())) {
             Call call = http.post(testbed.nodes().getFirst(), "/v1/sql", Map.of("sql", sql), DDL_MILLIS)
                     .call();
             if (call.failure() != null) {

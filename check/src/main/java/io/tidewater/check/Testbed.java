@@ -3,6 +3,7 @@ package io.tidewater.check;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The processes under test. A process's name is {@link #STORE} or a node's ID. */
 public interface Testbed {
@@ -15,6 +16,13 @@ public interface Testbed {
      * PostgreSQL's.
      */
     URI urlOf(String name);
+
+    /** Null if the cluster lets everyone in. */
+    @Nullable
+    String adminKey();
+
+    /** Three more nodes on other ports, which are set up as a cluster of their own on the same bucket. */
+    Testbed secondCluster();
 
     String storeAccessKey();
 

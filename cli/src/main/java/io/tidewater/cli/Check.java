@@ -6,14 +6,19 @@ import io.tidewater.check.Testbed;
 import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Plan;
 import io.tidewater.server.Node;
+import io.tidewater.server.auth.Secrets;
 import io.tidewater.spi.node.Settings;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
 /** The fault checker, run on a local cluster of its own. */
@@ -22,14 +27,40 @@ final class Check extends CheckCommand {
     @Override
     protected Testbed testbed(Path directory, CheckOptions options, Function<String, List<String>> launcher) {
         new Settings(options.settings()).verify(Node.SETTINGS);
-        Plan plan = options.port() == 0
-                ? Plan.onFreePorts(options.nodes(), options.settings())
-                : Plan.of(options.nodes(), options.port(), options.settings());
-        LocalCluster cluster = LocalCluster.create(directory, plan.withVoters(options.voters()))
-                .launchingWith(launcher);
-        // The cluster reads its plan from disk for each address, which is too slow for every request.
-        Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
-        return new LocalTestbed(cluster, plan.nodeIds(), urls);
+        Map<String, String> settings = new HashMap<>(options.settings());
+        if (!options.isOpen()) {
+            settings.putIfAbsent("auth.admin_key", Secrets.random());
+            settings.putIfAbsent("cluster.secret", Secrets.random());
+        }
+        Plan plan = planOf(options.nodes(), options.port(), settings).withVoters(options.voters());
+        LocalCluster cluster = LocalCluster.create(directory, plan)
+                .launchingWith(name -> name.equals(LocalCluster.STORE)
+                        ? List.of()
+                        : join(launcher.apply(name), options.buildLauncher()));
+        return LocalTestbed.of(cluster, () -> secondCluster(cluster, options));
+    }
+
+    /** It runs at a low priority, so that the first does not fail for want of processors. */
+    private static LocalCluster secondCluster(LocalCluster first, CheckOptions options) {
+        Plan plan = first.plan();
+        Map<String, String> settings = new HashMap<>(plan.settings());
+        settings.putIfAbsent("store.url", first.urlOf(LocalCluster.STORE).toString());
+        settings.putIfAbsent("store.access_key", plan.accessKey());
+        settings.putIfAbsent("store.secret_key", plan.secretKey());
+        int port =
+                options.port() == 0 ? 0 : first.urlOf(plan.nodeIds().getLast()).getPort() + 4;
+        Path directory = first.directory().resolve("second");
+        return LocalCluster.find(directory)
+                .orElseGet(() -> LocalCluster.create(directory, planOf(Plan.VOTERS, port, settings)))
+                .launchingWith(_ -> join(List.of("nice", "-n", "5"), options.buildLauncher()));
+    }
+
+    private static Plan planOf(int nodes, int port, Map<String, String> settings) {
+        return port == 0 ? Plan.onFreePorts(nodes, settings) : Plan.of(nodes, port, settings);
+    }
+
+    private static List<String> join(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     @Override
@@ -43,7 +74,26 @@ final class Check extends CheckCommand {
                 Tidewater.class.getName());
     }
 
-    private record LocalTestbed(LocalCluster cluster, List<String> nodes, Map<String, URI> urls) implements Testbed {
+    private record LocalTestbed(
+            LocalCluster cluster,
+            List<String> nodes,
+            Map<String, URI> urls,
+            @Nullable String adminKey,
+            Supplier<LocalCluster> second)
+            implements Testbed {
+        static LocalTestbed of(LocalCluster cluster, Supplier<LocalCluster> second) {
+            // The cluster reads its plan from disk for each address, which is too slow for every request.
+            Map<String, URI> urls = cluster.names().stream().collect(Collectors.toMap(name -> name, cluster::urlOf));
+            Plan plan = cluster.plan();
+            return new LocalTestbed(
+                    cluster, plan.nodeIds(), urls, plan.settings().get("auth.admin_key"), second);
+        }
+
+        @Override
+        public Testbed secondCluster() {
+            return of(second.get(), second);
+        }
+
         @Override
         public URI urlOf(String name) {
             return Objects.requireNonNull(urls.get(name));

@@ -20,6 +20,9 @@ class CheckTest {
                 "--dir=" + folder,
                 "--seconds=60",
                 "--seed=1",
+                // The others take half a minute each.
+                "--faults=kill,kill-all,restart,pause,cut,one-way-cut,clock-jump,empty-disk,old-disk,corrupt-disk,lose-all-disks,store",
+                "--finders=1",
                 "--producers=50",
                 "--rate=50",
                 "--partitions=6",
@@ -31,10 +34,15 @@ class CheckTest {
         assertThat(run.out()).contains("recovered in", "duplicate=", "not_written=", ", 0 violations");
         for (String via : List.of("http", "native", "postgres")) {
             assertThat(run.out()).containsPattern(via + " write .*replicated=");
+            assertThat(run.out()).containsPattern(via + " lookup group .*ok=");
         }
         for (String via : List.of("http", "native", "postgres", "iceberg")) {
             assertThat(run.out()).containsPattern(via + " read table .*ok=");
         }
+        for (String call : List.of("namedread", "resend", "agedread", "keyuse revoke")) {
+            assertThat(run.out()).containsPattern("http " + call + " .*ok=");
+        }
+
         Result again = TestCluster.run("check", "--judge=" + folder.resolve("history.jsonl.gz"));
         assertThat(run.out()).endsWith(again.out());
         assertThat(again.exitCode()).isZero();

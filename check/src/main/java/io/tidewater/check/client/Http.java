@@ -1,5 +1,7 @@
 package io.tidewater.check.client;
 
+import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,6 +15,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends one request to one process, once. */
 public final class Http implements Sql, AutoCloseable {
@@ -37,19 +41,35 @@ public final class Http implements Sql, AutoCloseable {
     public record Reply(Call call, JsonNode body) {}
 
     /** Each has one selector thread, which thousands of producers would keep busier than the nodes. */
-    private final List<HttpClient> clients = Stream.generate(() -> HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .executor(Executors.newVirtualThreadPerTaskExecutor())
-                    .build())
-            .limit(CLIENTS)
-            .toList();
+    private final List<HttpClient> clients;
 
     private final Testbed testbed;
     private final History history;
+    private final @Nullable String key;
 
     public Http(Testbed testbed, History history) {
+        this(
+                Stream.generate(() -> HttpClient.newBuilder()
+                                .version(HttpClient.Version.HTTP_1_1)
+                                .executor(Executors.newVirtualThreadPerTaskExecutor())
+                                .build())
+                        .limit(CLIENTS)
+                        .toList(),
+                testbed,
+                history,
+                testbed.adminKey());
+    }
+
+    private Http(List<HttpClient> clients, Testbed testbed, History history, @Nullable String key) {
+        this.clients = clients;
+        this.key = key;
         this.testbed = testbed;
         this.history = history;
+    }
+
+    /** It shares this one's connections, and needs no closing. */
+    public Http withKey(String other) {
+        return new Http(clients, testbed, history, other);
     }
 
     public Reply get(String process, String path, long patienceMillis) {
@@ -77,10 +97,18 @@ public final class Http implements Sql, AutoCloseable {
     @Override
     public Answer ask(String node, Question question) {
         Map<String, Object> arguments = Map.of(
-                "sql", question.sql(),
-                "stale_ok", question.staleOk(),
-                "after", Stream.ofNullable(question.after()).toList(),
-                "at", Stream.ofNullable(question.at()).toList());
+                "sql",
+                question.sql(),
+                "params",
+                question.parameters().stream()
+                        .map(value -> value instanceof LocalDateTime time ? ISO_LOCAL_DATE_TIME.format(time) : value)
+                        .toList(),
+                "stale_ok",
+                question.staleOk(),
+                "after",
+                Stream.ofNullable(question.after()).toList(),
+                "at",
+                Stream.ofNullable(question.at()).toList());
         Reply reply = post(node, "/v1/sql", arguments, TIMEOUT_MILLIS);
         JsonNode body = reply.body();
         Set<Integer> behind = body.path("behind")
@@ -96,7 +124,11 @@ public final class Http implements Sql, AutoCloseable {
     }
 
     private HttpRequest.Builder request(String process, String path) {
-        return HttpRequest.newBuilder(testbed.urlOf(process).resolve(path));
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(testbed.urlOf(process).resolve(path));
+        return key == null || process.equals(Testbed.STORE)
+                ? request
+                : request.header("Authorization", "Bearer " + key);
     }
 
     private Reply send(String process, HttpRequest.Builder request, long patienceMillis) {

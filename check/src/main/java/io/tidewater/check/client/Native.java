@@ -19,20 +19,22 @@ import io.tidewater.core.protocol.Laggard;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** One Java client, which lives through every fault of the run. */
+/** One Java client, which lives through any fault. */
 public final class Native implements Sql, AutoCloseable {
     private static final String ANY_NODE = "any";
 
     private final TidewaterClient client;
     private final History history;
 
-    public Native(Testbed testbed, History history) {
+    public Native(Testbed testbed, History history, @Nullable String key) {
         this.history = history;
         this.client = TidewaterClient.builder(testbed.nodes().stream()
                         .map(testbed::urlOf)
                         .map(url -> url.getHost() + ":" + (url.getPort() + 1))
                         .toList())
+                .key(key)
                 .timeout(Duration.ofMillis(TIMEOUT_MILLIS))
                 .build();
     }
@@ -44,7 +46,7 @@ public final class Native implements Sql, AutoCloseable {
     /** The client chooses the node. */
     @Override
     public Answer ask(String node, Question question) {
-        Query query = Query.of(question.sql());
+        Query query = Query.of(question.sql(), question.parameters().toArray());
         query = question.after() == null ? query : query.after(Token.parse(question.after()));
         query = question.at() == null ? query : query.at(Token.parse(question.at()));
         long startMicros = history.nowMicros();

@@ -14,10 +14,12 @@ import java.io.StringReader;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** One thread's pgJDBC connections, one to each node. A connection is given up after any failure. */
-public final class Postgres implements Sql {
-    private static final String URL = "jdbc:postgresql://%s:%d/tidewater?user=tidewater&sslmode=disable"
+public final class Postgres implements Sql, AutoCloseable {
+    private static final String URL = "jdbc:postgresql://%s:%d/tidewater?sslmode=disable"
             + "&connectTimeout=%3$d&socketTimeout=%3$d&options=-c%%20statement_timeout%%3D" + TIMEOUT_MILLIS;
     private static final long PATIENCE_SECONDS = (TIMEOUT_MILLIS + Http.SLACK_MILLIS) / 1_000;
 
@@ -41,9 +43,11 @@ public final class Postgres implements Sql {
 
     private final Testbed testbed;
     private final History history;
+    private final @Nullable String key;
     private final Map<String, Connection> connections = new HashMap<>();
 
-    public Postgres(Testbed testbed, History history) {
+    public Postgres(Testbed testbed, History history, @Nullable String key) {
+        this.key = key;
         this.testbed = testbed;
         this.history = history;
     }
@@ -53,7 +57,9 @@ public final class Postgres implements Sql {
         Done<ArrayNode> rows = run(node, connection -> {
             set(connection, "after", question.after());
             set(connection, "at", question.at());
-            return select(connection, question.sql());
+            return question.parameters().isEmpty()
+                    ? select(connection, question.sql())
+                    : selectPrepared(connection, question);
         });
         if (rows.result() == null) {
             return Answer.failed(rows.call());
@@ -106,9 +112,24 @@ public final class Postgres implements Sql {
     }
 
     private static ArrayNode select(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return rowsOf(statement.executeQuery(sql));
+        }
+    }
+
+    private static ArrayNode selectPrepared(Connection connection, Question question) throws SQLException {
+        try (PreparedStatement statement =
+                connection.prepareStatement(question.sql().replaceAll("\\$\\d+", "?"))) {
+            for (int index = 0; index < question.parameters().size(); index++) {
+                statement.setObject(index + 1, question.parameters().get(index));
+            }
+            return rowsOf(statement.executeQuery());
+        }
+    }
+
+    private static ArrayNode rowsOf(ResultSet result) throws SQLException {
         ArrayNode rows = JsonNodeFactory.instance.arrayNode();
-        try (Statement statement = connection.createStatement();
-                ResultSet result = statement.executeQuery(sql)) {
+        try (result) {
             while (result.next()) {
                 ArrayNode row = rows.addArray();
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
@@ -134,10 +155,16 @@ public final class Postgres implements Sql {
         Connection connection = connections.get(node);
         if (connection == null) {
             URI url = testbed.urlOf(node);
-            connection = DriverManager.getConnection(URL.formatted(url.getHost(), url.getPort() + 2, PATIENCE_SECONDS));
+            connection = DriverManager.getConnection(
+                    URL.formatted(url.getHost(), url.getPort() + 2, PATIENCE_SECONDS), "tidewater", key);
             connections.put(node, connection);
         }
         return connection;
+    }
+
+    @Override
+    public void close() {
+        List.copyOf(connections.keySet()).forEach(this::disconnect);
     }
 
     private void disconnect(String node) {
@@ -157,6 +184,10 @@ public final class Postgres implements Sql {
             case "53000" -> new Failure(503, "UNAVAILABLE", message, "not_written", hinted);
             case "57014" -> new Failure(504, "TIMEOUT", message, "not_written", hinted);
             case "40003" -> new Failure(504, "TIMEOUT", message, "unknown", hinted);
+            case "28P01", "28000" -> new Failure(401, Call.UNAUTHENTICATED, message, "", hinted);
+            case "42501" -> new Failure(403, Call.FORBIDDEN, message, "", hinted);
+            case "42P01" -> new Failure(404, Call.NOT_FOUND, message, "not_written", hinted);
+            case "42703" -> new Failure(400, "INVALID_SQL", message, "not_written", hinted);
             case "72000" -> new Failure(410, Call.CUT_EXPIRED, message, "", hinted);
             case "TW001" -> new Failure(410, Call.POSITION_LOST, message, "", hinted);
             default ->

@@ -3,6 +3,7 @@ package io.tidewater.check.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,20 @@ import org.jspecify.annotations.Nullable;
 public interface Sql {
     long TIMEOUT_MILLIS = 3_000;
 
-    /** @param staleOk has no effect on an interface that lacks it */
+    /**
+     * @param parameters the values of $1, $2 and so on, each of which comes once and in order
+     * @param staleOk has no effect on an interface that lacks it
+     */
     record Question(
-            String sql, @Nullable String after, @Nullable String at, boolean staleOk) {
+            String sql,
+            List<Object> parameters,
+            @Nullable String after,
+            @Nullable String at,
+            boolean staleOk) {
+        public Question(String sql, @Nullable String after, @Nullable String at, boolean staleOk) {
+            this(sql, List.of(), after, at, staleOk);
+        }
+
         public static Question of(String sql) {
             return new Question(sql, null, null, false);
         }

@@ -10,10 +10,16 @@ public enum FaultKind {
     PAUSE(Group.PROCESS),
     CUT(Group.NETWORK),
     ONE_WAY_CUT(Group.NETWORK),
+    MINORITY_CUT(Group.NETWORK),
+    CLOCK_JUMP(Group.CLOCK),
     EMPTY_DISK(Group.DISK),
     OLD_DISK(Group.DISK),
     CORRUPT_DISK(Group.DISK),
     LOSE_ALL_DISKS(Group.DISK),
+    PAUSED_SURVIVORS(Group.RESTORE),
+    STOPPED_SURVIVORS(Group.RESTORE),
+    DISK_FROM_BEFORE_RESTORE(Group.RESTORE),
+    SECOND_CLUSTER(Group.RESTORE),
     DRAIN(Group.OTHER),
     REPLACE(Group.OTHER),
     STORE(Group.OTHER);
@@ -21,7 +27,9 @@ public enum FaultKind {
     public enum Group {
         PROCESS,
         NETWORK,
+        CLOCK,
         DISK,
+        RESTORE,
         OTHER
     }
 

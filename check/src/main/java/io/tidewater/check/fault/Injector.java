@@ -9,6 +9,9 @@ import io.tidewater.check.history.History;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Carries out single faults, and undoes all that are in force. Each is recorded before it takes effect. */
 public final class Injector {
     private static final long STORE_CALL_MILLIS = 10_000;
+    private static final List<Duration> CLOCK_JUMPS = List.of(
+            Duration.ofMinutes(1),
+            Duration.ofHours(2),
+            Duration.ofDays(90),
+            Duration.ofMinutes(-1),
+            Duration.ofDays(-90));
     private static final String STORE_CRASH = "killed";
     private static final List<String> STORE_FAULTS = List.of(
             STORE_CRASH,
@@ -33,6 +42,8 @@ public final class Injector {
 
     private final Testbed testbed;
     private final @Nullable Network network;
+    private final @Nullable Clocks clocks;
+    private final Restores restores;
     private final Http http;
     private final History history;
     private final Progress progress;
@@ -45,12 +56,16 @@ public final class Injector {
     public Injector(
             Testbed testbed,
             @Nullable Network network,
+            @Nullable Clocks clocks,
+            Restores restores,
             Http http,
             History history,
             Progress progress,
             Consumer<Event> events) {
         this.testbed = testbed;
         this.network = network;
+        this.clocks = clocks;
+        this.restores = restores;
         this.http = http;
         this.history = history;
         this.progress = progress;
@@ -75,6 +90,10 @@ public final class Injector {
             case CUT, ONE_WAY_CUT -> {
                 return cut(kind, node, random);
             }
+            case MINORITY_CUT -> cutOffTwo(random);
+            case CLOCK_JUMP -> jumpClocks(random);
+            case PAUSED_SURVIVORS, STOPPED_SURVIVORS, DISK_FROM_BEFORE_RESTORE, SECOND_CLUSTER ->
+                restores.play(kind, node, random);
             case EMPTY_DISK -> {
                 kill(kind, List.of(node));
                 testbed.wipe(node);
@@ -97,7 +116,9 @@ public final class Injector {
             case REPLACE -> replace(testbed.nodes().getLast());
             case STORE -> spoilStore(random);
         }
-        return kind.group() != Group.OTHER && kind != FaultKind.KILL_ALL && kind != FaultKind.LOSE_ALL_DISKS;
+        return (kind.group() == Group.PROCESS || kind.group() == Group.DISK)
+                && kind != FaultKind.KILL_ALL
+                && kind != FaultKind.LOSE_ALL_DISKS;
     }
 
     /** Undoes all but drains and the store's faults, so that nodes also have to come back under those. */
@@ -163,6 +184,39 @@ public final class Injector {
             cuts.dropConnections(node, Testbed.STORE);
         }
         return whole && (outward || inward);
+    }
+
+    /** The two still reach each other, so they can hold a partition's quorum. Half the time they are the last two. */
+    private void cutOffTwo(SplittableRandom random) throws IOException {
+        Network cuts = Objects.requireNonNull(network);
+        List<String> nodes = new ArrayList<>(testbed.nodes().reversed());
+        if (random.nextBoolean()) {
+            Collections.shuffle(nodes, random);
+        }
+        List<String> minority = nodes.subList(0, 2);
+        boolean fromStore = random.nextInt(3) == 0;
+        announce(FaultKind.MINORITY_CUT, String.join(" ", minority) + (fromStore ? ", also from the store" : ""));
+        for (String node : minority) {
+            for (String peer : nodes.subList(2, nodes.size())) {
+                cuts.dropPackets(node, peer);
+                cuts.dropPackets(peer, node);
+            }
+            if (fromStore) {
+                cuts.dropConnections(node, Testbed.STORE);
+            }
+        }
+    }
+
+    /** One node at a time, and each in turn, so that every table's committer has its jump. */
+    private void jumpClocks(SplittableRandom random) {
+        Clocks wall = Objects.requireNonNull(clocks);
+        for (String node : testbed.nodes()) {
+            Duration jump = CLOCK_JUMPS.get(random.nextInt(CLOCK_JUMPS.size()));
+            events.accept(new Event.Fault(FaultKind.CLOCK_JUMP.toString(), node + " by " + jump, false));
+            wall.shift(node, jump);
+            Pause.millis(random.nextLong(1_500, 4_000));
+            wall.shift(node, Duration.ZERO);
+        }
     }
 
     /** Copies the disk as a snapshot would, lets the node acknowledge more, and then puts the copy in its place. */

@@ -24,6 +24,7 @@ public final class Progress {
     private static final long RECOVERY_MILLIS = 90_000;
 
     private static final long FAILOVER_MILLIS = 30_000;
+    private static final long CONSENT_MILLIS = 60_000;
     private static final long CALL_MILLIS = 5_000;
     private static final long POLL_MILLIS = 100;
 
@@ -50,6 +51,28 @@ public final class Progress {
             testbed.nodes().forEach(this::reviveIfEnded);
             return onEveryNode(this::healthOf);
         });
+    }
+
+    /** If the restore does not come by itself, this gives the operator's word that the missing logs may go. */
+    void awaitRestore(List<String> nodes) {
+        long consentMicros = history.nowMicros() + CONSENT_MILLIS * 1_000;
+        while (history.nowMicros() < consentMicros
+                && firstOf(nodes, this::healthOf).isPresent()) {
+            Pause.millis(POLL_MILLIS);
+        }
+        firstOf(nodes, this::healthOf).ifPresent(lack -> {
+            events.accept(new Event.Fault("discard-logs", lack, true));
+            nodes.forEach(node -> http.post(node, "/v1/cluster/discard-logs", Map.of("confirm", true), CALL_MILLIS));
+        });
+        await(RECOVERY_MILLIS, () -> firstOf(nodes, this::healthOf));
+    }
+
+    /** Whether a node serves, and another counts it as a member. */
+    boolean hasJoined(String node, String witness) {
+        Sql.Question question = Sql.Question.of("FROM system.nodes WHERE state = 'up' AND node_id = '" + node + "'");
+        Sql.Answer members = http.ask(witness, question);
+        return healthOf(node).isEmpty()
+                && !(members.call().succeeded() && members.rows().isEmpty());
     }
 
     /** Repeats an operator's call about a node until it is taken. */

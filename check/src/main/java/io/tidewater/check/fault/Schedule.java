@@ -16,6 +16,10 @@ import java.util.SplittableRandom;
 public final class Schedule {
     private static final long MAX_HOLD_MILLIS = 6_000;
     private static final long MAX_OUTAGE_MILLIS = 25_000;
+    /** Long enough for names and keys to change while a node is away, although that must outwait its lease. */
+    private static final long MIN_ABSENCE_MILLIS = 15_000;
+
+    private static final long MAX_ABSENCE_MILLIS = 35_000;
 
     private final List<FaultKind> kinds;
     private final List<FaultKind> harmless;
@@ -49,6 +53,8 @@ public final class Schedule {
         if (main == FaultKind.STORE) {
             injector.inject(main, any(nodes, random), random.split());
             Pause.millis(random.nextLong(MAX_HOLD_MILLIS, MAX_OUTAGE_MILLIS));
+        } else if (main.group() == Group.RESTORE) {
+            injector.inject(main, any(nodes, random), random.split());
         } else {
             playOnNodes(main, random);
         }
@@ -66,6 +72,10 @@ public final class Schedule {
         boolean takenOut = injector.inject(main, node, random.split());
         if (takenOut && !storeToo && random.nextBoolean()) {
             progress.awaitFailover(nodes.get((nodes.indexOf(node) + 1) % nodes.size()));
+        }
+        boolean mayLinger = main == FaultKind.PAUSE || main.group() == Group.NETWORK;
+        if (main == FaultKind.MINORITY_CUT || (mayLinger && random.nextInt(3) == 0)) {
+            Pause.millis(random.nextLong(MIN_ABSENCE_MILLIS, MAX_ABSENCE_MILLIS));
         }
         hold(random);
         while (!harmless.isEmpty() && random.nextInt(3) == 0) {

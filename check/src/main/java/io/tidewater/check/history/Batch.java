@@ -2,6 +2,7 @@ package io.tidewater.check.history;
 
 import static java.util.stream.Collectors.joining;
 
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -20,7 +21,12 @@ public record Batch(long id, int producer, long sequence) {
     /** Such a batch is sent once, and no call can settle it. */
     public static final int NO_PRODUCER = -1;
 
-    private static final String COLUMNS = "batch,producer,seq,line,amount,ts,note";
+    /** These meters, from -1 down, get rows throughout a run. Each other one gets them from a few batches in a row. */
+    public static final int BUSY_METERS = 32;
+
+    private static final int BATCHES_PER_METER = 32;
+    private static final int METERS_PER_BATCH = 4;
+    private static final String COLUMNS = "batch,producer,seq,line,amount,ts,note,meter";
     private static final int LARGE_ONE_IN = 100;
     private static final int LARGE_ROWS = 1_000;
     private static final int SMALL_ROWS = 8;
@@ -43,29 +49,45 @@ public record Batch(long id, int producer, long sequence) {
     }
 
     /** Its rows, each with the table's first columns in order. */
-    public List<List<Object>> values() {
-        return IntStream.range(0, rows()).mapToObj(this::valuesOf).toList();
+    public List<List<Object>> values(KeyType keys) {
+        return IntStream.range(0, rows()).mapToObj(line -> valuesOf(line, keys)).toList();
     }
 
-    public String toCsv() {
-        return values().stream()
+    public String toCsv(KeyType keys) {
+        return values(keys).stream()
                 .map(row -> row.stream().map(Batch::textOf).collect(joining(",")))
                 .collect(joining("\n", COLUMNS + "\n", "\n"));
     }
 
-    public String toInsert(String table) {
-        return values().stream()
-                .map(row -> row.stream()
-                        .map(value -> value instanceof Number ? textOf(value) : "'" + textOf(value) + "'")
-                        .collect(joining(", ", "(", ")")))
+    public String toInsert(String table, KeyType keys) {
+        return values(keys).stream()
+                .map(row -> row.stream().map(Batch::literalOf).collect(joining(", ", "(", ")")))
                 .collect(joining(", ", "INSERT INTO %s (%s) VALUES ".formatted(table, COLUMNS), ""));
     }
 
-    private List<Object> valuesOf(int line) {
+    public long meterOf(int line) {
         int amount = amountOf(line);
-        LocalDateTime time = isMarked(amount) ? ORIGIN.minusDays(30 + amount % 31) : ORIGIN.plusSeconds(id / 100);
+        return amount % 16 == 1
+                ? -1 - amount / 16 % BUSY_METERS
+                : id / BATCHES_PER_METER * METERS_PER_BATCH + (id + line) % METERS_PER_BATCH;
+    }
+
+    /** The row's time, counted from {@link #ORIGIN}. */
+    public long secondOf(int line) {
+        int amount = amountOf(line);
+        return isMarked(amount) ? -Duration.ofDays(30 + amount % 31).toSeconds() : id / 100;
+    }
+
+    private List<Object> valuesOf(int line, KeyType keys) {
+        int amount = amountOf(line);
+        LocalDateTime time = ORIGIN.plusSeconds(secondOf(line));
         String note = isMarked(amount) ? "Oil leak at transformer " : "leak of oil near transformer ";
-        return List.of(id, producer, sequence, line, amount, time, note + amount % 1_000);
+        return List.of(id, producer, sequence, line, amount, time, note + amount % 1_000, keys.valueOf(meterOf(line)));
+    }
+
+    /** For values without quotes in them. */
+    public static String literalOf(Object value) {
+        return value instanceof Number ? textOf(value) : "'" + textOf(value) + "'";
     }
 
     private static String textOf(Object value) {
@@ -74,7 +96,7 @@ public record Batch(long id, int producer, long sequence) {
                 : value.toString();
     }
 
-    private int amountOf(int line) {
+    public int amountOf(int line) {
         return 1 + new SplittableRandom(~(id * LARGE_ROWS + line)).nextInt(1 << 20);
     }
 

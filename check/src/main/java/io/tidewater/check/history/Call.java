@@ -8,6 +8,8 @@ public record Call(
         Via via, String node, long startMicros, @Nullable Failure failure) {
     public static final String NO_ANSWER = "NO_ANSWER";
     public static final String NOT_FOUND = "NOT_FOUND";
+    public static final String UNAUTHENTICATED = "UNAUTHENTICATED";
+    public static final String FORBIDDEN = "FORBIDDEN";
     public static final String POSITION_LOST = "POSITION_LOST";
     public static final String CUT_EXPIRED = "CUT_EXPIRED";
 

@@ -14,6 +14,17 @@ public sealed interface Event {
         Call call();
     }
 
+    /** A query of the main table, which may carry a token or a cut. */
+    interface Bounded {
+        Call call();
+
+        @Nullable
+        Receipt after();
+
+        @Nullable
+        Cut at();
+    }
+
     /** Why a batch was sent, which decides what answers are proper. */
     enum Purpose {
         /** Every earlier batch of the producer is known to be replicated. */
@@ -34,7 +45,7 @@ public sealed interface Event {
         SEARCH,
         /** The marked rows, by their time. */
         TIME,
-        /** The rows of the batch in {@link Read#after}, by their key. */
+        /** The rows of the batch in {@link Read#after}, by its ID. */
         KEY;
 
         public boolean isMarkedOnly() {
@@ -89,7 +100,21 @@ public sealed interface Event {
             boolean staleOk,
             Set<Integer> behind,
             Map<Integer, Digest> digests)
-            implements Exchange {}
+            implements Exchange, Bounded {}
+
+    /**
+     * A short read, by key or of a view's group.
+     *
+     * @param cut the positions of the cut that came with the answer
+     */
+    record Lookup(
+            Call call,
+            Selection selection,
+            @Nullable Receipt after,
+            @Nullable Cut at,
+            long @Nullable [] cut,
+            Selection.Amounts found)
+            implements Exchange, Bounded {}
 
     /** @param stages each one's positions by partition, with {@link #UNPROVED} for null */
     record Watermarks(Call call, Map<String, long[]> stages) implements Exchange {
@@ -134,9 +159,68 @@ public sealed interface Event {
      */
     record RecentRead(Call call, boolean replay, Span owed, Span table, Span view) implements Exchange {}
 
+    /**
+     * A statement that gives a name or takes one away. After one that fails, its tables are used no more.
+     *
+     * @param column null if it is about the table
+     * @param newName for a rename
+     */
+    record Naming(
+            Call call,
+            Change change,
+            String table,
+            @Nullable String column,
+            @Nullable String newName) implements Exchange {
+        public enum Change {
+            CREATE,
+            RENAME,
+            DROP
+        }
+    }
+
+    /** A replicated write of a value that no other write has, by names that may mean nothing. */
+    record NamedWrite(Call call, String table, String column, long value, long position) implements Exchange {}
+
+    /** The same request again, after its table or columns have changed. */
+    record Resend(Call call, long value, boolean duplicate, long position) implements Exchange {}
+
+    /** All the values in a column. */
+    record NamedRead(Call call, String table, String column, List<Long> values) implements Exchange {}
+
+    /** @param key its ID, or empty if it could not be made */
+    record KeyUse(Call call, Action action, String key) implements Exchange {
+        public enum Action {
+            CREATE,
+            REVOKE,
+            /** A read that the key has the right to. */
+            READ,
+            /** A read of another table. */
+            TRESPASS
+        }
+    }
+
+    /** A statement that gives a table its retention. After one that fails, the table is used no more. */
+    record Retention(Call call, String table, int days) implements Exchange {
+        public static final int FOR_EVER = Integer.MAX_VALUE;
+    }
+
+    /** A durable write of one numbered row to such a table. */
+    record AgedWrite(Call call, String table, long number, int ageDays) implements Exchange {}
+
+    /** @param only the one number that was looked up, if so */
+    record AgedRead(
+            Call call,
+            String table,
+            boolean ofView,
+            @Nullable Long only,
+            List<Long> numbers) implements Exchange {}
+
+    /** A second cluster, started empty on the bucket of the running one, began to serve. */
+    record Usurped(String node) implements Event {}
+
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 2;
+        public static final int FORMAT = 3;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */
@@ -150,7 +234,7 @@ public sealed interface Event {
     /** The faults have been undone, at {@code healedMicros}, and the cluster has since shown progress. */
     record Recovered(long healedMicros) implements Event {}
 
-    /** Every node's disk is gone. This ends an era, and no exchange spans it. */
+    /** Every voter's disk is gone, and no other counts any more. This ends an era, and no exchange spans it. */
     record AllDisksLost() implements Event {}
 
     /** Something that had to happen did not happen in time. */

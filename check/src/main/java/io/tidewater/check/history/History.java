@@ -51,6 +51,16 @@ public final class History implements AutoCloseable {
         });
     }
 
+    /** The same for a client that believes nothing which a restore could undo. */
+    public <T extends Event> T recordInAnyEra(Supplier<T> exchange) {
+        eraLock.readLock().lock();
+        try {
+            return record(era, exchange);
+        } finally {
+            eraLock.readLock().unlock();
+        }
+    }
+
     /** Holds the era open for exchanges that record themselves. */
     public void within(int expectedEra, Runnable exchanges) {
         during(expectedEra, () -> {
@@ -87,7 +97,7 @@ public final class History implements AutoCloseable {
         }
     }
 
-    /** Call it while every node is dead. It waits for the exchanges that are under way. */
+    /** Call it while every node is dead or paused. It waits for the exchanges that are under way. */
     public void endEra() {
         eraLock.writeLock().lock();
         try {

@@ -39,6 +39,8 @@ final class HttpProducer {
     private long generation;
     private boolean inStep = true;
     private @Nullable Batch lastWritten;
+    /** An earlier batch, whose status is asked again and again while many more follow it. */
+    private @Nullable Batch watched;
 
     HttpProducer(Session session, int number, SplittableRandom random) {
         this.session = session;
@@ -61,6 +63,10 @@ final class HttpProducer {
                         Purpose.IMPOSTOR,
                         Session.anyLevel(random),
                         generation);
+            } else if (choice < 0.08 && lastWritten != null) {
+                Batch asked = watched == null || random.nextInt(8) == 0 ? lastWritten : watched;
+                watched = asked;
+                inStep = finalStatus(asked, generation).written() != null;
             } else {
                 settleAll(sendNew(Session.anyLevel(random)));
             }
@@ -149,6 +155,7 @@ final class HttpProducer {
     /** Learns where the producer stands after a restore, or after an answer that should not have come. */
     private void getInStep() {
         era = session.history.era();
+        watched = null;
         nextSequence = finalStatus(session.newBatch(number, nextSequence + MAX_PIPELINE), generation)
                 .nextSequence();
         if (lastWritten != null && lastWritten.sequence() >= nextSequence) {
@@ -212,7 +219,8 @@ final class HttpProducer {
                         level.text(),
                         attemptGeneration,
                         timeoutMillis);
-        Reply reply = session.http.post(session.anyNode(random), path, "text/csv", batch.toCsv(), patienceMillis);
+        Reply reply =
+                session.http.post(session.anyNode(random), path, "text/csv", batch.toCsv(session.keys), patienceMillis);
         JsonNode body = reply.body();
         Receipt receipt = reply.call().succeeded()
                 ? new Receipt(

@@ -131,9 +131,9 @@ final class NativeProducer {
         }
     }
 
-    private static CompletableFuture<WriteAck> send(Opened current, Batch batch) {
+    private CompletableFuture<WriteAck> send(Opened current, Batch batch) {
         BatchBuilder rows = current.table().newBatch();
-        batch.values().forEach(row -> rows.addRow(Arrays.copyOf(row.toArray(), rows.columnCount())));
+        batch.values(session.keys).forEach(row -> rows.addRow(Arrays.copyOf(row.toArray(), rows.columnCount())));
         try {
             return current.producer().send(rows.buildForWrite());
         } catch (TidewaterException e) {

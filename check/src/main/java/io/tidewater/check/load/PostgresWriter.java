@@ -42,8 +42,8 @@ final class PostgresWriter {
         Batch batch = session.newBatch(Batch.NO_PRODUCER, 0);
         Level level = Session.anyLevel(random);
         Postgres.Written written = random.nextBoolean()
-                ? postgres.insert(node, level, batch.toInsert(Schema.TABLE))
-                : postgres.copy(node, level, Schema.TABLE, batch.toCsv());
+                ? postgres.insert(node, level, batch.toInsert(Schema.TABLE, session.keys))
+                : postgres.copy(node, level, Schema.TABLE, batch.toCsv(session.keys));
         Receipt receipt = receiptOf(batch, written.token());
         Level reached = written.call().succeeded() ? level : null;
         Write write = new Write(

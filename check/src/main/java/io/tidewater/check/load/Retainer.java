@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Retainer {
     private static final int KEPT_CUTS = 8;
+    /** More than are written within the retention. */
+    private static final long LOOKED_UP = 24;
 
     private record Earlier(String cut, Span rows) {}
 
@@ -46,6 +50,27 @@ final class Retainer {
             Earlier earlier = List.copyOf(cuts).get(random.nextInt(cuts.size()));
             session.history.record(session.history.era(), () -> read(earlier));
         }
+        session.history.within(session.history.era(), this::lookUp);
+    }
+
+    /** Looks up the last numbers by key, and then scans for them at the cut of that answer. */
+    private void lookUp() {
+        String numbers = LongStream.rangeClosed(written - LOOKED_UP, written)
+                .mapToObj(Long::toString)
+                .collect(Collectors.joining(", ", "(", ")"));
+        String select = "SELECT count(*), min(n), max(n) FROM " + Schema.RECENT;
+        Sql.Answer lookup = ask(Sql.Question.of(select + " WHERE n IN " + numbers));
+        Span found = spanAt(lookup.rows().path(0), 0);
+        session.history.record(new RecentRead(lookup.call(), false, young(), found, found));
+        if (!lookup.cut().isEmpty()) {
+            Sql.Answer scan = ask(new Sql.Question(select + " WHERE n // 1 IN " + numbers, null, lookup.cut(), false));
+            Span scanned = spanAt(scan.rows().path(0), 0);
+            session.history.record(new RecentRead(scan.call(), true, found, scanned, scanned));
+        }
+    }
+
+    private Sql.Answer ask(Sql.Question question) {
+        return Session.any(interfaces, random).ask(session.anyNode(random), question);
     }
 
     private RecentWrite write() {
@@ -63,7 +88,7 @@ final class Retainer {
     private RecentRead read(@Nullable Earlier earlier) {
         Sql.Question question =
                 new Sql.Question(Schema.RECENT_SPANS, null, earlier == null ? null : earlier.cut(), false);
-        Sql.Answer answer = interfaces.get(random.nextInt(interfaces.size())).ask(session.anyNode(random), question);
+        Sql.Answer answer = ask(question);
         JsonNode row = answer.rows().path(0);
         Span table = spanAt(row, 0);
         if (earlier == null && !answer.cut().isEmpty()) {

@@ -3,6 +3,7 @@ package io.tidewater.check.load;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.KeyType;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -23,17 +24,20 @@ public final class Schema {
 
     private Schema() {}
 
-    public static List<String> statements(int partitions) {
+    public static List<String> statements(int partitions, KeyType keys) {
         return List.of(
                 """
                 CREATE TABLE facts (batch BIGINT NOT NULL, producer INTEGER, seq BIGINT, line INTEGER, amount BIGINT,
-                  ts TIMESTAMP NOT NULL, note TEXT) WITH (partitions = %d, time = 'ts', key = 'batch')""".formatted(partitions),
+                  ts TIMESTAMP NOT NULL, note TEXT, meter %s) WITH (partitions = %d, time = 'ts', key = 'meter')""".formatted(keys, partitions),
                 "CREATE MATERIALIZED VIEW totals AS SELECT _partition AS part, date_trunc('day', ts) AS day, "
                         + Digest.SQL + " FROM facts GROUP BY 1, 2",
+                """
+                CREATE MATERIALIZED VIEW by_meter AS
+                  SELECT meter, count(*) AS n, sum(amount) AS total, max(amount) AS most FROM facts GROUP BY 1""",
                 "CREATE SEARCH INDEX notes ON facts (note)",
                 """
                 CREATE TABLE recent (n BIGINT NOT NULL, ts TIMESTAMPTZ NOT NULL)
-                  WITH (partitions = 1, time = 'ts', retention = '%d seconds')""".formatted(RETENTION.toSeconds()),
+                  WITH (partitions = 1, time = 'ts', key = 'n', retention = '%d seconds')""".formatted(RETENTION.toSeconds()),
                 """
                 CREATE MATERIALIZED VIEW parities AS
                   SELECT n % 2 AS parity, count(*) AS numbers, min(n) AS lowest, max(n) AS highest FROM recent GROUP BY 1""");

@@ -1,30 +1,51 @@
 package io.tidewater.check.load;
 
+import io.tidewater.check.Pause;
 import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
+import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.client.Native;
 import io.tidewater.check.client.Postgres;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Cut;
+import io.tidewater.check.history.Event.Naming;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.History;
+import io.tidewater.check.history.KeyType;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** What the clients share: the way to the nodes, the history, and the tokens that they pass to one another. */
 final class Session {
+    /** A statement that takes a name or a key away may have to outwait a node that is cut off. */
+    private static final long STATEMENT_MILLIS = 45_000;
+
+    private static final long HEALTH_MILLIS = 500;
+
+    final Testbed testbed;
     final Http http;
     final Native nativeClient;
     final History history;
     final List<String> nodes;
     final int partitions;
+    final KeyType keys;
     final Sample<Receipt> receipts = new Sample<>();
     final Sample<Receipt> lostReceipts = new Sample<>();
     final Sample<Cut> watermarks = new Sample<>();
@@ -34,12 +55,12 @@ final class Session {
     /** When the latest complete listing began. */
     final AtomicLong listedMicros = new AtomicLong(-1);
 
-    private final Testbed testbed;
     private final AtomicLong batchIds = new AtomicLong();
 
-    Session(Testbed testbed, Http http, Native nativeClient, History history, int partitions) {
+    Session(Testbed testbed, Http http, History history, int partitions, KeyType keys) {
+        this.keys = keys;
         this.testbed = testbed;
-        this.nativeClient = nativeClient;
+        this.nativeClient = new Native(testbed, history, testbed.adminKey());
         this.http = http;
         this.history = history;
         this.nodes = testbed.nodes();
@@ -57,7 +78,7 @@ final class Session {
     }
 
     Postgres newPostgres() {
-        return new Postgres(testbed, history);
+        return new Postgres(testbed, history, testbed.adminKey());
     }
 
     /** For one thread to choose from. HTTP is there twice, since only it both names the node and takes stale reads. */
@@ -79,6 +100,67 @@ final class Session {
     /** Also one that is dead, paused or cut off: that is where a stale answer would come from. */
     String anyNode(SplittableRandom random) {
         return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    /** The node that says that it leads the controller, where a statement is likely to succeed during a fault. */
+    private Optional<String> controller(SplittableRandom random) {
+        String named = http.get(anyNode(random), "/health", HEALTH_MILLIS)
+                .body()
+                .path("controller")
+                .asText();
+        return Optional.of(named)
+                .filter(nodes::contains)
+                .filter(node -> http.get(node, "/health", HEALTH_MILLIS)
+                        .body()
+                        .path("controller")
+                        .asText()
+                        .equals(node));
+    }
+
+    /** Waits for a controller, and then as long as any statement may take. */
+    <T extends Event> T administer(
+            SplittableRandom random, String path, Map<String, ?> arguments, Function<Reply, T> event) {
+        Optional<String> found = controller(random);
+        for (; found.isEmpty(); found = controller(random)) {
+            Pause.millis(HEALTH_MILLIS);
+        }
+        String node = found.get();
+        return history.recordInAnyEra(() -> event.apply(http.post(node, path, arguments, STATEMENT_MILLIS)));
+    }
+
+    <T extends Event> T define(SplittableRandom random, String sql, Function<Call, T> event) {
+        return administer(random, "/v1/sql", Map.of("sql", sql), reply -> event.apply(reply.call()));
+    }
+
+    /** Drops those of the tables that it can, and takes them off the list. */
+    void discard(List<String> tables, SplittableRandom random) {
+        tables.removeIf(table -> define(
+                        random,
+                        "DROP TABLE IF EXISTS " + table,
+                        call -> new Naming(call, Naming.Change.DROP, table, null, null))
+                .call()
+                .succeeded());
+    }
+
+    /** Runs the tasks at once, and returns when all have ended. */
+    static void together(int tasks, IntConsumer task) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Object> ended : threads.invokeAll(IntStream.range(0, tasks)
+                    .mapToObj(index -> Executors.callable(() -> task.accept(index)))
+                    .toList())) {
+                ended.get();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
+        } catch (ExecutionException e) {
+            Pause.endIfInterrupted();
+            throw new IllegalStateException(e.getCause());
+        }
+    }
+
+    static <T> T any(List<T> choices, SplittableRandom random) {
+        return choices.get(random.nextInt(choices.size()));
     }
 
     Call await(int era, String node, Receipt receipt, String stage) {

@@ -4,10 +4,10 @@ import io.tidewater.check.Pause;
 import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Iceberg;
-import io.tidewater.check.client.Native;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
+import io.tidewater.check.history.KeyType;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All the clients of a run, each on a virtual thread. */
@@ -27,6 +28,8 @@ public final class Workload {
     private static final int POSTGRES_WRITERS = 6;
     private static final long RETAIN_GAP_MILLIS = 500;
     private static final long READ_GAP_MILLIS = 50;
+    private static final long FIND_GAP_MILLIS = 20;
+    private static final int CROWD = 16;
     private static final long WATCH_GAP_MILLIS = 40;
     private static final long DEFINE_GAP_MILLIS = 1_000;
     private static final long LIST_GAP_MILLIS = 1_000;
@@ -42,16 +45,16 @@ public final class Workload {
     private final List<Thread> observers = new ArrayList<>();
     private final AtomicReference<@Nullable Throwable> crash = new AtomicReference<>();
 
-    public Workload(Testbed testbed, Http http, History history, int partitions, SplittableRandom random)
+    public Workload(Testbed testbed, Http http, History history, int partitions, KeyType keys, SplittableRandom random)
             throws IOException {
-        this.session = new Session(testbed, http, new Native(testbed, history), history, partitions);
+        this.session = new Session(testbed, http, history, partitions, keys);
         this.iceberg = new Iceberg(testbed, http, history);
         this.random = random;
         this.probe = new Reader(session, random.split());
     }
 
     /** Half of the rate is shared evenly, and half by Zipf's law. */
-    public void start(int producerCount, int writesPerSecond) {
+    public void start(int producerCount, int writesPerSecond, int finders) {
         double harmonic = IntStream.rangeClosed(1, producerCount)
                 .mapToDouble(rank -> 1.0 / rank)
                 .sum();
@@ -68,8 +71,34 @@ public final class Workload {
         observe(new Definer(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
         observe(new Retainer(session, random.split())::step, RETAIN_GAP_MILLIS);
+        observe(new Renamer(session, random.split())::step, DEFINE_GAP_MILLIS);
+        observe(new Backfiller(session, random.split())::step, DEFINE_GAP_MILLIS);
+        if (session.testbed.adminKey() != null) {
+            observe(new KeyHolder(session, random.split())::step, DEFINE_GAP_MILLIS);
+        }
+        startFinders(finders);
         SplittableRandom outside = random.split();
         observe(() -> readFromOutside(session.anyNode(outside)), LIST_GAP_MILLIS);
+    }
+
+    /** Besides the steady ones, a crowd asks one node at once, since a node may answer waiting reads together. */
+    private void startFinders(int count) {
+        for (int finder = 0; finder < count; finder++) {
+            observe(new Finder(session, random.split())::step, FIND_GAP_MILLIS);
+        }
+        List<Finder> crowd = Stream.generate(() -> new Finder(session, random.split()))
+                .limit(CROWD)
+                .toList();
+        SplittableRandom targets = random.split();
+        observe(
+                () -> {
+                    String node = session.anyNode(targets);
+                    Session.together(
+                            CROWD,
+                            index -> IntStream.range(0, count)
+                                    .forEach(_ -> crowd.get(index).step(node)));
+                },
+                MAX_REST_MILLIS);
     }
 
     /** A quarter use the Java client, and a few PostgreSQL's protocol. Both have some of the busiest. */

@@ -3,10 +3,14 @@ package io.tidewater.check.rule;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Exchange;
-import io.tidewater.check.history.Event.Read;
+import io.tidewater.check.history.Event.KeyUse;
+import io.tidewater.check.history.Event.NamedRead;
+import io.tidewater.check.history.Event.NamedWrite;
 import io.tidewater.check.history.Event.RecentRead;
+import io.tidewater.check.history.Event.Resend;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.Via;
@@ -57,8 +61,12 @@ final class ErrorsProper implements Rule {
             when definition.verb() != Definition.Verb.CREATE ->
                 definition.foundNothing() ? Set.of(Call.NOT_FOUND, "INVALID_SQL") : Set.of();
             case RecentRead read when read.replay() -> Set.of(Call.POSITION_LOST, Call.CUT_EXPIRED);
+            case NamedWrite _, Resend _ -> NamesFollowed.DENIALS;
+            case NamedRead _ -> Set.of(Call.NOT_FOUND, "INVALID_SQL", Call.POSITION_LOST);
+            case KeyUse use when use.action() == KeyUse.Action.READ -> Set.of(Call.UNAUTHENTICATED);
+            case KeyUse use when use.action() == KeyUse.Action.TRESPASS -> Set.of(Call.UNAUTHENTICATED, Call.FORBIDDEN);
             case Wait _ -> Set.of(Call.POSITION_LOST);
-            case Read read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
+            case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();
         };
     }

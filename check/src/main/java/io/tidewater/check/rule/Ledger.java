@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,11 @@ final class Ledger {
     /** Whether a position is that of a row, or one that needs none: 0, or the start of an epoch. */
     boolean knows(int partition, long position) {
         return (int) position == 0 || at(partition, position) != null;
+    }
+
+    /** A cut from before a restore can be lost and still be known, if it names the start of an epoch. */
+    boolean knows(long[] cut) {
+        return IntStream.range(0, partitions()).allMatch(partition -> knows(partition, cut[partition]));
     }
 
     /** Of the rows that were <em>sent</em> in the batches up to this position. */

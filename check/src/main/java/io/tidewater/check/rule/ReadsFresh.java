@@ -2,6 +2,7 @@ package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Lookup;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Via;
@@ -26,10 +27,25 @@ final class ReadsFresh implements Rule {
                 check(read, ledger, violations);
             }
         }
+        if (entry.event() instanceof Lookup lookup && lookup.cut() != null) {
+            checkCut(entry, lookup, lookup.cut(), ledger, violations);
+        }
         for (Claim claim : Claim.in(entry.event())) {
             if (claim.isReplicated()) {
                 replicated.raise(entry, claim.partition(), claim.position());
             }
+        }
+    }
+
+    private void checkCut(Entry entry, Lookup lookup, long[] cut, Ledger ledger, Violations violations) {
+        for (int partition = 0; partition < cut.length; partition++) {
+            long owed = ledger.upTo(partition, replicated.before(lookup.call().startMicros(), partition), false)
+                    .last();
+            if (lookup.at() == null && cut[partition] < owed) {
+                violations.add("Partition %d had reached %d before the lookup began".formatted(partition, owed));
+                return;
+            }
+            replicated.raise(entry, partition, cut[partition]);
         }
     }
 

@@ -2,14 +2,12 @@ package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Entry;
-import io.tidewater.check.history.Event.Cut;
-import io.tidewater.check.history.Event.Read;
+import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** A token works if its rows are at its position, and gets {@code POSITION_LOST} only if they never will be. */
 final class TokensHonoured implements Rule {
@@ -29,11 +27,11 @@ final class TokensHonoured implements Rule {
                 boolean needsRows = ledger.covers(entry) && !wait.stage().equals(Level.ACCEPTED.text());
                 check(wait.call(), wait.receipt(), needsRows, ledger, violations);
             }
-            case Read read
+            case Bounded read
             when read.after() != null -> check(read.call(), read.after(), ledger.covers(entry), ledger, violations);
-            case Read read
+            case Bounded read
             when read.at() != null -> {
-                boolean whole = isWhole(read.at(), ledger);
+                boolean whole = ledger.knows(read.at().positions());
                 if (read.call().succeeded() && !whole && ledger.covers(entry)) {
                     violations.add("A cut with lost rows was read");
                 }
@@ -56,11 +54,5 @@ final class TokensHonoured implements Rule {
         } else if (call.succeeded() && needsRows && !ledger.holds(receipt)) {
             violations.add("A token was honoured although its rows are not at its position");
         }
-    }
-
-    /** A cut from before a restore can be lost and still look whole, if it names the start of an epoch. */
-    private static boolean isWhole(Cut cut, Ledger ledger) {
-        return IntStream.range(0, ledger.partitions())
-                .allMatch(partition -> ledger.knows(partition, cut.positions()[partition]));
     }
 }

@@ -32,7 +32,7 @@ public final class Verdict {
     }
 
     public void print(PrintWriter out) {
-        counts.forEach((kind, outcomes) -> out.printf("%-21s %s%n", kind, outcomes));
+        counts.forEach((kind, outcomes) -> out.printf("%-24s %s%n", kind, outcomes));
         examples.forEach((rule, lines) -> {
             out.printf("%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));
             lines.forEach(line -> out.println("  " + line));
@@ -74,8 +74,13 @@ public final class Verdict {
     }
 
     private static String kindOf(Event.Exchange exchange) {
-        String kind =
-                exchange.getClass().getSimpleName() + (exchange instanceof Event.Read read ? " " + read.source() : "");
+        String kind = exchange.getClass().getSimpleName()
+                + switch (exchange) {
+                    case Event.Read read -> " " + read.source();
+                    case Event.Lookup lookup -> " " + lookup.selection().shape();
+                    case Event.KeyUse use -> " " + use.action();
+                    default -> "";
+                };
         return (exchange.call().via() + " " + kind).toLowerCase(Locale.ROOT);
     }
 

@@ -16,14 +16,20 @@ import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Definition.Verb;
+import io.tidewater.check.history.Event.KeyUse.Action;
+import io.tidewater.check.history.Event.Naming.Change;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.Selection;
+import io.tidewater.check.history.Selection.Amounts;
+import io.tidewater.check.history.Selection.Shape;
 import io.tidewater.check.history.Span;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -356,6 +362,206 @@ class RulesTest {
                                 .define(Verb.DROP, null)
                                 .define(Verb.SELECT, null)
                                 .listed(A)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> lookups() {
+        Selection all = new Selection(Shape.TOTAL, metersOf(A, B), null);
+        Selection newest = new Selection(Shape.NEWEST, metersOf(A, B), null);
+        Selection future = new Selection(Shape.ROWS, metersOf(A, B), 1_000_000L);
+        Amounts both = amountsOf(A).plus(amountsOf(B));
+        return Stream.of(
+                allows(
+                        "every shape",
+                        story -> story.lookUp(all, A, A.position(), amountsOf(A))
+                                .lookUp(newest, null, A.position(), anAmountOf(A, false))
+                                .lookUp(future, null, A.position(), Amounts.NONE)
+                                .acknowledged(REPLICATED, B)
+                                .lookUp(all, null, B.position(), both)
+                                .listed(A, B)),
+                catchesLookup("LookupsExact", "less than the cut", all, B.position(), amountsOf(A)),
+                catchesLookup("LookupsExact", "rows counted twice", all, B.position(), both.plus(amountsOf(B))),
+                catchesLookup("LookupsExact", "rows before the time bound", future, B.position(), both),
+                catchesLookup("LookupsExact", "a late row as the newest", newest, B.position(), anAmountOf(A, true)),
+                catchesLookup("LookupsExact", "a cut beyond the table", all, B.position() + 1, both),
+                catchesLookup("ReadsFresh", "an exact answer at an old cut", all, A.position(), amountsOf(A)),
+                catches(
+                        "LookupsExact",
+                        "a cut short of the token",
+                        story -> story.acknowledged(ACCEPTED, B)
+                                .lookUp(all, B, A.position(), amountsOf(A))
+                                .status(B.batch(), REPLICATED)
+                                .listed(A, B)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> levelsOfStatuses() {
+        return Stream.of(
+                allows(
+                        "a level that rises",
+                        story -> story.status(A.batch(), REPLICATED)
+                                .status(A.batch(), DURABLE)
+                                .listed(A)),
+                catches(
+                        "StatusRises",
+                        "a level that falls",
+                        story -> story.status(A.batch(), DURABLE)
+                                .status(A.batch(), REPLICATED)
+                                .listed(A)),
+                catches(
+                        "StatusRises",
+                        "a level behind the watermark",
+                        story -> story.watermark("durable", A.position())
+                                .status(A.batch(), REPLICATED)
+                                .listed(A)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> names() {
+        String rule = "NamesFollowed";
+        return Stream.of(
+                allows(
+                        "values that follow their column",
+                        story -> reused(story).readFrom("b", "c0", 1L).readFrom("a", "c0")),
+                allows(
+                        "an uncertain write that lands late",
+                        story -> reused(story).writeTo("b", "c1", 2, UNKNOWN).readFrom("a", "c0", 2L)),
+                allows(
+                        "a value that a restore takes",
+                        story -> reused(story).restore().readFrom("b", "c0")),
+                allows(
+                        "a retry that is recognised",
+                        story -> reused(story).add(new Event.Resend(story.call(null), 1, true, 7))),
+                catches(
+                        rule,
+                        "a read of the name's last table",
+                        story -> reused(story).readFrom("a", "c0", 1L)),
+                catches(
+                        rule,
+                        "a write that went elsewhere",
+                        story -> reused(story).writeTo("a", "c0", 2, null).readFrom("a", "c0")),
+                catches(
+                        rule,
+                        "a refused write that lands",
+                        story -> reused(story).writeTo("a", "c0", 2, REFUSED).readFrom("a", "c0", 2L)),
+                catches(
+                        rule,
+                        "a write to a dropped column",
+                        story ->
+                                reused(story).name(Change.DROP, "a", "c0", null).writeTo("a", "c0", 2, null)),
+                catches(
+                        rule,
+                        "a column that is denied",
+                        story -> reused(story).writeTo("a", "c0", 2, error(400, "INVALID_ROW", "not_written"))),
+                catches(
+                        rule,
+                        "a retry that is written again",
+                        story -> reused(story).add(new Event.Resend(story.call(null), 1, false, 8))),
+                catches(
+                        "ErrorsProper",
+                        "a retry that is taken for other rows",
+                        story -> reused(story)
+                                .add(new Event.Resend(
+                                        story.call(error(409, "SEQUENCE_REUSED", "not_written")), 1, false, 0))));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> keys() {
+        Failure unknownKey = error(401, Call.UNAUTHENTICATED, "");
+        return Stream.of(
+                allows(
+                        "either answer after a revocation that failed",
+                        story -> story.key(Action.CREATE, null)
+                                .key(Action.REVOKE, UNKNOWN)
+                                .key(Action.READ, null)
+                                .key(Action.READ, unknownKey)),
+                catches(
+                        "KeysKept",
+                        "a revoked key that works",
+                        story -> story.key(Action.CREATE, null)
+                                .key(Action.REVOKE, null)
+                                .key(Action.READ, null)),
+                catches(
+                        "KeysKept",
+                        "a valid key that is refused",
+                        story -> story.key(Action.CREATE, null).key(Action.READ, unknownKey)),
+                catches(
+                        "KeysKept",
+                        "a read without the right",
+                        story -> story.key(Action.CREATE, null).key(Action.TRESPASS, null)),
+                catches("OneCluster", "a second cluster that serves", story -> story.add(new Event.Usurped("n1"))));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> backfills() {
+        String rule = "BackfillsKept";
+        return Stream.of(
+                allows(
+                        "a row that goes by the retention before",
+                        story -> story.retain(30)
+                                .writeAged(1, 60)
+                                .retain(90)
+                                .readAged(1L)
+                                .readAged()),
+                allows(
+                        "a row that goes by a later retention",
+                        story -> story.retain(90).writeAged(1, 60).retain(30).readAged()),
+                catches(
+                        rule,
+                        "a backfill under an old floor",
+                        story -> story.retain(30).retain(90).writeAged(1, 60).readAged()),
+                catches(
+                        rule,
+                        "a row that comes back",
+                        story -> story.retain(30)
+                                .writeAged(1, 60)
+                                .readAged()
+                                .retain(90)
+                                .readAged(1L)),
+                catches(
+                        rule,
+                        "a row twice",
+                        story -> story.retain(30).writeAged(1, 1).readAged(1L, 1L)));
+    }
+
+    /** Table b has the value 1, which was written under the name that a new table now has. */
+    private static Story reused(Story story) {
+        return story.name(Change.CREATE, "a", null, null)
+                .writeTo("a", "c0", 1, null)
+                .name(Change.RENAME, "a", null, "b")
+                .name(Change.CREATE, "a", null, null);
+    }
+
+    private static List<Long> metersOf(Receipt... receipts) {
+        return Stream.of(receipts)
+                .map(Receipt::batch)
+                .flatMap(batch -> IntStream.range(0, batch.rows()).mapToObj(batch::meterOf))
+                .toList();
+    }
+
+    private static Amounts amountsOf(Receipt receipt) {
+        Batch batch = receipt.batch();
+        return IntStream.range(0, batch.rows())
+                .mapToObj(line -> Amounts.of(batch.amountOf(line)))
+                .reduce(Amounts.NONE, Amounts::plus);
+    }
+
+    private static Amounts anAmountOf(Receipt receipt, boolean late) {
+        Batch batch = receipt.batch();
+        return IntStream.range(0, batch.rows())
+                .filter(line -> (batch.secondOf(line) < 0) == late)
+                .mapToObj(line -> Amounts.of(batch.amountOf(line)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static DynamicTest catchesLookup(String rule, String name, Selection selection, long cut, Amounts found) {
+        return catches(
+                rule,
+                name,
+                story -> story.acknowledged(REPLICATED, B)
+                        .lookUp(selection, null, cut, found)
+                        .listed(A, B));
     }
 
     private static DynamicTest catchesRead(

@@ -12,6 +12,7 @@ import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.history.Selection;
 import io.tidewater.check.history.Span;
 import io.tidewater.check.history.Via;
 import java.util.ArrayList;
@@ -113,6 +114,38 @@ final class Story {
 
     Story define(Event.Definition.Verb verb, Failure failure) {
         return add(new Event.Definition(call(failure), verb, "side"));
+    }
+
+    Story lookUp(Selection selection, Receipt after, long cut, Selection.Amounts found) {
+        return add(new Event.Lookup(call(null), selection, after, null, new long[] {cut}, found));
+    }
+
+    Story name(Event.Naming.Change change, String table, String column, String newName) {
+        return add(new Event.Naming(call(null), change, table, column, newName));
+    }
+
+    Story writeTo(String table, String column, long value, Failure failure) {
+        return add(new Event.NamedWrite(call(failure), table, column, value, 7));
+    }
+
+    Story readFrom(String table, String column, Long... values) {
+        return add(new Event.NamedRead(call(null), table, column, List.of(values)));
+    }
+
+    Story key(Event.KeyUse.Action action, Failure failure) {
+        return add(new Event.KeyUse(call(failure), action, "key"));
+    }
+
+    Story retain(int days) {
+        return add(new Event.Retention(call(null), "aged", days));
+    }
+
+    Story writeAged(long number, int ageDays) {
+        return add(new Event.AgedWrite(call(null), "aged", number, ageDays));
+    }
+
+    Story readAged(Long... numbers) {
+        return add(new Event.AgedRead(call(null), "aged", false, null, List.of(numbers)));
     }
 
     Story crash() {

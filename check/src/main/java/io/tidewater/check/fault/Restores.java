@@ -1,0 +1,120 @@
+package io.tidewater.check.fault;
+
+import io.tidewater.check.Pause;
+import io.tidewater.check.Testbed;
+import io.tidewater.check.client.Http;
+import io.tidewater.check.history.Event;
+import io.tidewater.check.history.History;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** Restores that something outlives, and one that must not happen. Each is played whole, with no other fault. */
+public final class Restores {
+    /** Longer than a lease, so that a node has to have noticed. */
+    private static final long HAUNT_MILLIS = 15_000;
+    /** Longer than a restore from empty disks takes. */
+    private static final long SECOND_CLUSTER_MILLIS = 35_000;
+
+    private static final long POLL_MILLIS = 500;
+
+    private final Testbed testbed;
+    private final List<String> voters;
+    private final History history;
+    private final Progress progress;
+    private final Consumer<Event> events;
+
+    public Restores(Testbed testbed, int voters, History history, Progress progress, Consumer<Event> events) {
+        this.testbed = testbed;
+        this.voters = testbed.nodes().subList(0, voters);
+        this.history = history;
+        this.progress = progress;
+        this.events = events;
+    }
+
+    void play(FaultKind kind, String node, SplittableRandom random) throws IOException {
+        switch (kind) {
+            case PAUSED_SURVIVORS -> outlive(kind, others -> others.forEach(testbed::pause), testbed::resume);
+            case STOPPED_SURVIVORS -> outlive(kind, testbed::kill, testbed::start);
+            case DISK_FROM_BEFORE_RESTORE -> bringBackDisk(node, random);
+            case SECOND_CLUSTER -> startSecondCluster();
+            default -> throw new IllegalArgumentException(kind + " is no restore");
+        }
+    }
+
+    /** The voters lose their disks while the other nodes are away, and those come back once the restore is over. */
+    private void outlive(FaultKind kind, Consumer<List<String>> sendAway, Consumer<String> bringBack) {
+        List<String> others =
+                testbed.nodes().subList(voters.size(), testbed.nodes().size());
+        events.accept(new Event.Fault(kind.toString(), String.join(" ", others), true));
+        sendAway.accept(others);
+        restore(voters);
+        events.accept(new Event.Fault("return", String.join(" ", others), true));
+        others.forEach(bringBack);
+        dismiss(others);
+    }
+
+    private void bringBackDisk(String node, SplittableRandom random) throws IOException {
+        Path disk = testbed.stateOf(node);
+        Path kept = disk.resolveSibling(node + ".old");
+        events.accept(new Event.Fault(FaultKind.DISK_FROM_BEFORE_RESTORE.toString(), node, true));
+        testbed.kill(testbed.nodes());
+        Files.move(disk, kept);
+        restore(testbed.nodes());
+        progress.awaitRecovery();
+        Pause.millis(random.nextLong(3_000));
+        events.accept(new Event.Fault("return", node, true));
+        testbed.wipe(node);
+        Files.move(kept, disk);
+        testbed.start(node);
+        dismiss(List.of(node));
+    }
+
+    private void restore(List<String> nodes) {
+        testbed.kill(nodes);
+        nodes.forEach(testbed::wipe);
+        history.endEra();
+        nodes.forEach(testbed::start);
+        progress.awaitRestore(nodes);
+    }
+
+    /** Clients try the nodes for a while. Those that have not joined by then get an operator's remedy, an empty disk. */
+    private void dismiss(List<String> nodes) {
+        Pause.millis(HAUNT_MILLIS);
+        String witness = voters.stream()
+                .filter(voter -> !nodes.contains(voter))
+                .findFirst()
+                .orElseThrow();
+        for (String node : nodes) {
+            if (!progress.hasJoined(node, witness)) {
+                events.accept(new Event.Fault("dismiss", node, true));
+                testbed.wipe(node);
+                testbed.start(node);
+            }
+        }
+    }
+
+    private void startSecondCluster() {
+        Testbed second = testbed.secondCluster();
+        events.accept(new Event.Fault(FaultKind.SECOND_CLUSTER.toString(), "", false));
+        try (Http http = new Http(second, history)) {
+            second.nodes().forEach(second::start);
+            long endMicros = history.nowMicros() + SECOND_CLUSTER_MILLIS * 1_000;
+            Optional<String> serving = Optional.empty();
+            while (serving.isEmpty() && history.nowMicros() < endMicros) {
+                Pause.millis(POLL_MILLIS);
+                serving = second.nodes().stream()
+                        .filter(node ->
+                                http.get(node, "/health", POLL_MILLIS).call().succeeded())
+                        .findFirst();
+            }
+            serving.map(Event.Usurped::new).ifPresent(events);
+        } finally {
+            second.nodes().forEach(second::wipe);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+package io.tidewater.check.history;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a short read asks for.
+ *
+ * @param fromSecond only rows from this time on, counted from {@link Batch#ORIGIN}
+ */
+public record Selection(
+        Shape shape, List<Long> meters, @Nullable Long fromSecond) {
+    public enum Shape {
+        /** The rows themselves. */
+        ROWS,
+        /** Their count, sum and maximum. */
+        TOTAL,
+        /** One of those with the latest time. */
+        NEWEST,
+        /** The meters' groups in a view. */
+        GROUP
+    }
+
+    /** The amounts of some rows, in brief. */
+    public record Amounts(long rows, long sum, long most) {
+        public static final Amounts NONE = new Amounts(0, 0, 0);
+
+        public static Amounts of(long amount) {
+            return new Amounts(1, amount, amount);
+        }
+
+        public Amounts plus(Amounts other) {
+            return new Amounts(rows + other.rows, sum + other.sum, Math.max(most, other.most));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.tidewater.check.rule;
+
+import io.tidewater.check.history.Batch;
+import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Lookup;
+import io.tidewater.check.history.Placed;
+import io.tidewater.check.history.Selection;
+import io.tidewater.check.history.Selection.Amounts;
+import io.tidewater.check.history.Via;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** A short read has exactly its meters' rows up to the cut that it returns, and that cut is one that was asked for. */
+final class LookupsExact implements Rule {
+    private record Row(int partition, long position, int amount, long second) {}
+
+    private final Map<Long, List<Row>> rowsByMeter = new HashMap<>();
+
+    @Override
+    public void beginEra(Ledger ledger, Violations violations) {
+        rowsByMeter.clear();
+        for (Placed placed : ledger.batches()) {
+            Batch batch = placed.batch();
+            for (int line = 0, rows = batch.rows(); line < rows; line++) {
+                rowsByMeter
+                        .computeIfAbsent(batch.meterOf(line), _ -> new ArrayList<>())
+                        .add(new Row(
+                                placed.partition(), placed.first() + line, batch.amountOf(line), batch.secondOf(line)));
+            }
+        }
+    }
+
+    @Override
+    public void see(Entry entry, Ledger ledger, Violations violations) {
+        if (!(entry.event() instanceof Lookup lookup) || !lookup.call().succeeded() || !ledger.covers(entry)) {
+            return;
+        }
+        long[] cut = lookup.cut();
+        if (cut == null) {
+            // PostgreSQL gives the cut in a further request, which can fail.
+            if (lookup.call().via() != Via.POSTGRES) {
+                violations.add("An answer came without its cut");
+            }
+        } else if (!ledger.knows(cut)) {
+            violations.add("The cut names a row that is not in the table");
+        } else if (lookup.after() != null
+                && cut[lookup.after().partition()] < lookup.after().position()) {
+            violations.add("The cut is short of the token");
+        } else if (lookup.at() != null && !hasSameRows(cut, lookup.at().positions(), ledger)) {
+            violations.add("The cut is not the one that was asked for");
+        } else {
+            List<Amounts> proper = answersTo(lookup.selection(), cut);
+            if (!proper.contains(lookup.found())) {
+                violations.add("At its cut, the answer is one of " + proper);
+            }
+        }
+    }
+
+    private static boolean hasSameRows(long[] one, long[] other, Ledger ledger) {
+        return IntStream.range(0, ledger.partitions())
+                .allMatch(partition -> ledger.upTo(partition, one[partition], false)
+                        .equals(ledger.upTo(partition, other[partition], false)));
+    }
+
+    /** Several if rows tie for the newest. */
+    private List<Amounts> answersTo(Selection selection, long[] cut) {
+        long from = Objects.requireNonNullElse(selection.fromSecond(), Long.MIN_VALUE);
+        List<Row> rows = selection.meters().stream()
+                .distinct()
+                .flatMap(meter -> rowsByMeter.getOrDefault(meter, List.of()).stream())
+                .filter(row -> row.position() <= cut[row.partition()] && row.second() >= from)
+                .toList();
+        if (selection.shape() != Selection.Shape.NEWEST || rows.isEmpty()) {
+            return List.of(rows.stream().map(row -> Amounts.of(row.amount())).reduce(Amounts.NONE, Amounts::plus));
+        }
+        long newest = rows.stream().mapToLong(Row::second).max().orElseThrow();
+        return rows.stream()
+                .filter(row -> row.second() == newest)
+                .map(row -> Amounts.of(row.amount()))
+                .toList();
+    }
+}
