@@ -3,6 +3,7 @@ package io.tidewater.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
@@ -34,7 +35,7 @@ class TokenSetTest {
     void aCutCoversTheAcceptedPositionsOfItsEpoch() {
         add(Level.ACCEPTED, 1, 5);
         long[] cut = {Position.of(1, 7), Position.NONE, Position.of(3, 2)};
-        tokens.add(Token.of(List.of(new Cut(1, cut, 1, Cut.NO_FLOOR))), Level.ACCEPTED);
+        tokens.add(Token.of(List.of(new Cut(1, cut, 1, Floors.NONE))), Level.ACCEPTED);
 
         assertThat(positions()).containsExactly(Position.of(1, 7), Position.of(3, 2));
     }

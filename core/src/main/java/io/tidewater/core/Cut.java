@@ -6,10 +6,9 @@ import java.util.Arrays;
  * One position for each partition of a table. Nobody changes the array once the cut is made.
  *
  * @param schemaVersion the schema under which the cut is read
- * @param retentionFloorMicros rows whose time lies below this are outside the cut; {@link #NO_FLOOR} keeps all
+ * @param floors the rows that these remove are outside the cut
  */
-public record Cut(long tableId, long[] positions, int schemaVersion, long retentionFloorMicros) {
-    public static final long NO_FLOOR = Long.MIN_VALUE;
+public record Cut(long tableId, long[] positions, int schemaVersion, Floors floors) {
 
     public int partitionCount() {
         return positions.length;
@@ -20,7 +19,7 @@ public record Cut(long tableId, long[] positions, int schemaVersion, long retent
     }
 
     public Cut withPositions(long[] others) {
-        return new Cut(tableId, others, schemaVersion, retentionFloorMicros);
+        return new Cut(tableId, others, schemaVersion, floors);
     }
 
     /** Whether every position is at or past the given one. */
@@ -45,7 +44,7 @@ public record Cut(long tableId, long[] positions, int schemaVersion, long retent
         return other instanceof Cut cut
                 && tableId == cut.tableId
                 && schemaVersion == cut.schemaVersion
-                && retentionFloorMicros == cut.retentionFloorMicros
+                && floors.equals(cut.floors)
                 && Arrays.equals(positions, cut.positions);
     }
 

@@ -14,10 +14,12 @@ import java.util.List;
  * u8 version (1)
  * varint marks,  each: i64 table, varint partition, position
  * varint cuts,   each: i64 table, varint schema version, i64 retention floor, varint partitions, position...
+ * if any cut has floors, for each cut: varint floors, each: i64 time, a position for each partition
  * u32 CRC32C of all before it
  * </pre>
  *
- * A position is two varints: epoch and index. Fixed-size numbers are big-endian.
+ * A position is two varints: epoch and index. Fixed-size numbers are big-endian. The single retention floor applies to the
+ * whole cut. Only earlier releases set it to anything but the least number.
  */
 final class TokenText {
     private static final int VERSION = 1;
@@ -25,9 +27,12 @@ final class TokenText {
     private TokenText() {}
 
     static String encode(Token token) {
-        int positions = token.cuts().stream().mapToInt(Cut::partitionCount).sum();
-        ByteBuffer out = ByteBuffer.allocate(
-                16 + 32 * (token.marks().size() + token.cuts().size()) + 10 * positions);
+        boolean hasFloors = token.cuts().stream().anyMatch(cut -> !cut.floors().isEmpty());
+        int cutBytes = token.cuts().stream()
+                .mapToInt(cut -> (32 + 10 * cut.partitionCount())
+                        * (1 + cut.floors().all().size()))
+                .sum();
+        ByteBuffer out = ByteBuffer.allocate(16 + 32 * token.marks().size() + cutBytes);
         out.put((byte) VERSION);
         putVarint(out, token.marks().size());
         for (Token.Mark mark : token.marks()) {
@@ -39,10 +44,15 @@ final class TokenText {
         for (Cut cut : token.cuts()) {
             out.putLong(cut.tableId());
             putVarint(out, cut.schemaVersion());
-            out.putLong(cut.retentionFloorMicros());
+            out.putLong(Floors.NO_TIME);
             putVarint(out, cut.partitionCount());
-            for (long position : cut.positions()) {
-                putPosition(out, position);
+            putPositions(out, cut.positions());
+        }
+        // They come last, where clients of earlier releases do not look.
+        if (hasFloors) {
+            for (Cut cut : token.cuts()) {
+                putVarint(out, cut.floors().all().size());
+                cut.floors().all().forEach(floor -> putPositions(out.putLong(floor.time()), floor.through()));
             }
         }
         out.putInt(checksum(out.array(), out.position()));
@@ -81,16 +91,38 @@ final class TokenText {
         for (long left = varint(in, in.remaining()); left > 0; left--) {
             long tableId = in.getLong();
             int schemaVersion = (int) varint(in, Integer.MAX_VALUE);
-            long floor = in.getLong();
-            long[] positions = new long[(int) varint(in, in.remaining())];
-            Arrays.setAll(positions, _ -> position(in));
-            cuts.add(new Cut(tableId, positions, schemaVersion, floor));
+            long wholeFloor = in.getLong();
+            long[] positions = positions(in, (int) varint(in, in.remaining()));
+            cuts.add(new Cut(tableId, positions, schemaVersion, Floors.of(wholeFloor, positions)));
+        }
+        if (in.hasRemaining()) {
+            cuts.replaceAll(cut -> withFloors(cut, in));
         }
         return new Token(List.copyOf(marks), List.copyOf(cuts));
     }
 
+    private static Cut withFloors(Cut cut, ByteBuffer in) {
+        Floors floors = Floors.NONE;
+        for (long left = varint(in, Floors.MAX_COUNT); left > 0; left--) {
+            floors = floors.plus(Floors.of(in.getLong(), positions(in, cut.partitionCount())));
+        }
+        return new Cut(cut.tableId(), cut.positions(), cut.schemaVersion(), floors);
+    }
+
     private static int checksum(byte[] bytes, int length) {
         return Checksums.crc32c(ByteBuffer.wrap(bytes, 0, length));
+    }
+
+    private static void putPositions(ByteBuffer out, long[] positions) {
+        for (long position : positions) {
+            putPosition(out, position);
+        }
+    }
+
+    private static long[] positions(ByteBuffer in, int count) {
+        long[] positions = new long[count];
+        Arrays.setAll(positions, _ -> position(in));
+        return positions;
     }
 
     private static void putPosition(ByteBuffer out, long position) {

@@ -16,13 +16,34 @@ class TokenTest {
     private static final Token MIXED = new Token(
             List.of(new Token.Mark(Long.MAX_VALUE, 1_999, Position.of(Integer.MAX_VALUE, 0xFFFF_FFFFL))),
             List.of(new Cut(
-                    42, new long[] {Position.NONE, Position.of(1, 0), Position.of(7, 123_456)}, 3, Cut.NO_FLOOR)));
+                    42, new long[] {Position.NONE, Position.of(1, 0), Position.of(7, 123_456)}, 3, Floors.NONE)));
 
     @Test
     void textIsUrlSafeAndReadsBack() {
         assertThat(MIXED.toString()).matches("[A-Za-z0-9_-]+");
         assertThat(Token.parse(MIXED.toString())).isEqualTo(MIXED);
         assertThat(Token.of(Long.MAX_VALUE, 17, Position.of(1, 40)).toString()).hasSizeLessThan(32);
+    }
+
+    @Test
+    void aCutKeepsItsFloors() {
+        Floors floors = Floors.of(90, new long[] {3, 0}).plus(Floors.of(-5, new long[] {Position.of(2, 8), 4}));
+        Token token =
+                Token.of(List.of(MIXED.cuts().getFirst(), new Cut(7, new long[] {Position.of(2, 9), 4}, 1, floors)));
+        assertThat(Token.parse(token.toString())).isEqualTo(token);
+    }
+
+    @Test
+    void theFloorOfAnEarlierReleaseAppliesToItsWholeCut() {
+        ByteBuffer bytes = ByteBuffer.allocate(27)
+                .put(new byte[] {1, 0, 1})
+                .putLong(7)
+                .put((byte) 1)
+                .putLong(90)
+                .put(new byte[] {1, 0, 5});
+        bytes.putInt(Checksums.crc32c(ByteBuffer.wrap(bytes.array(), 0, 23)));
+        Token token = Token.parse(Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array()));
+        assertThat(token.cuts().getFirst().floors()).isEqualTo(Floors.of(90, new long[] {5}));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.tidewater.cuts;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.cuts.route.LeaderRouter;
@@ -43,7 +44,7 @@ final class CutChooser {
         List<Token.Mark> marks = TokenMarks.in(definition, after);
         return catalog.pin(definition.id(), deadline).thenCompose(version -> {
             long[] boundary = version.boundary();
-            long floor = floorNow(definition, version.retentionFloorMicros());
+            Floors floors = version.floors();
             version.close();
             // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
             Set<Integer> required = marks.stream()
@@ -77,7 +78,8 @@ final class CutChooser {
                                         definition.id(),
                                         positions,
                                         Math.max(definition.schema().version(), gathering.schemaVersion),
-                                        floor),
+                                        // One may have been committed while a token was awaited.
+                                        floors.plus(knownFloors(definition.id()))),
                                 behind.stream()
                                         .sorted()
                                         .map(partition -> memory.silence.laggard(table, partition))
@@ -111,7 +113,11 @@ final class CutChooser {
                         .mapToInt(Cut::schemaVersion)
                         .max()
                         .orElse(definition.schema().version()),
-                cuts.stream().mapToLong(Cut::retentionFloorMicros).max().orElseGet(() -> floorNow(definition)));
+                cuts.stream().map(Cut::floors).reduce(Floors::plus).orElseGet(() -> knownFloors(definition.id())));
+        if (cut.floors().all().size() > Floors.MAX_COUNT) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN, "The 'at' tokens name more retention floors than a table can have");
+        }
         if (cut.schemaVersion() < 1 || cut.schemaVersion() > definition.schema().version()) {
             throw new TidewaterException(
                     ErrorCode.INVALID_TOKEN,
@@ -140,21 +146,16 @@ final class CutChooser {
                 });
     }
 
-    /** The retention floor for a cut made now, without waiting for the catalog. */
-    long floorNow(TableDefinition table) {
-        CompletableFuture<Long> stored = catalog.pin(table.id(), Deadline.afterMillis(1_000))
+    /** The retention floors for a cut made now, without waiting for the catalog. */
+    Floors knownFloors(long tableId) {
+        return catalog.pin(tableId, Deadline.afterMillis(1_000))
                 .thenApply(version -> {
                     try (version) {
-                        return version.retentionFloorMicros();
+                        return version.floors();
                     }
-                });
-        return floorNow(table, stored.exceptionally(_ -> Cut.NO_FLOOR).getNow(Cut.NO_FLOOR));
-    }
-
-    private static long floorNow(TableDefinition table, long storedFloorMicros) {
-        return table.retentionMillis() == 0
-                ? storedFloorMicros
-                : Math.max(storedFloorMicros, (System.currentTimeMillis() - table.retentionMillis()) * 1_000);
+                })
+                .exceptionally(_ -> Floors.NONE)
+                .getNow(Floors.NONE);
     }
 
     private static List<Token.Mark> unproved(List<Token.Mark> marks, TableMemory memory, long @Nullable [] boundary) {

@@ -1,6 +1,7 @@
 package io.tidewater.cuts;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.wire.Empty;
@@ -42,7 +43,7 @@ final class ProgressCollector {
             LeaderRouter router,
             TablePlacement table,
             TableMemory memory,
-            long retentionFloorMicros,
+            Floors floors,
             Deadline deadline) {
         ProgressCollector collector = new ProgressCollector(table);
         long tableId = table.definition().id();
@@ -60,7 +61,7 @@ final class ProgressCollector {
                                         Deadline.afterMillis(PATIENCE_MILLIS)),
                                 (nodeId, answer) -> answer.thenApply(figures ->
                                         collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
-                .thenApply(_ -> collector.finish(memory.silence, retentionFloorMicros));
+                .thenApply(_ -> collector.finish(memory.silence, floors));
     }
 
     private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {
@@ -82,7 +83,7 @@ final class ProgressCollector {
         return asked.stream().filter(partition -> !given.get(partition)).toList();
     }
 
-    private synchronized TableProgress finish(Silence silence, long retentionFloorMicros) {
+    private synchronized TableProgress finish(Silence silence, Floors floors) {
         finished = true;
         for (int partition = answered.nextClearBit(0);
                 partition < table.definition().partitionCount();
@@ -93,6 +94,6 @@ final class ProgressCollector {
                 stage.reasons()[partition] = laggard.reason();
             }
         }
-        return new TableProgress(table, List.copyOf(stages.values()), retentionFloorMicros, Map.copyOf(changeCounts));
+        return new TableProgress(table, List.copyOf(stages.values()), floors, Map.copyOf(changeCounts));
     }
 }

@@ -106,7 +106,7 @@ public final class Stages implements Cuts {
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
                 .thenCompose(table -> ProgressCollector.collect(
-                        fanout, router, table, memoryOf(table), chooser.floorNow(table.definition()), deadline));
+                        fanout, router, table, memoryOf(table), chooser.knownFloors(tableId), deadline));
     }
 
     /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */

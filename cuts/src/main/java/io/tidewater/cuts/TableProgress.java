@@ -1,6 +1,7 @@
 package io.tidewater.cuts;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
@@ -20,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changeCounts by leader, what to pass to {@link Stages#awaitChange}
  */
-public record TableProgress(
-        TablePlacement table, List<OfStage> stages, long retentionFloorMicros, Map<String, Long> changeCounts) {
+public record TableProgress(TablePlacement table, List<OfStage> stages, Floors floors, Map<String, Long> changeCounts) {
     /** A partition is named as behind once it lags by this much. */
     private static final int BEHIND_MILLIS = 1_000;
     /** Rows become durable in batches, so that stage lags by seconds when all is well. */
@@ -71,7 +71,7 @@ public record TableProgress(
         return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
                 ? null
                 : Token.of(List.of(new Cut(
-                        definition.id(), stage.positions(), definition.schema().version(), retentionFloorMicros)));
+                        definition.id(), stage.positions(), definition.schema().version(), floors)));
     }
 
     private List<Laggard> behind(OfStage stage) {

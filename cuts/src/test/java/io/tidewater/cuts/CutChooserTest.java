@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -34,8 +35,7 @@ class CutChooserTest {
                 1);
         Cluster cluster =
                 answering(Cluster.class, Map.of("state", new ClusterState(1, 1, Map.of(), Map.of(1L, table))));
-        TableVersion empty =
-                answering(TableVersion.class, Map.of("boundary", new long[2], "retentionFloorMicros", Cut.NO_FLOOR));
+        TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
         Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
         try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
                 LoopbackNode current = new LoopbackNode("current", directory, Map.of());

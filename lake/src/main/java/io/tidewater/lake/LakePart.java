@@ -16,6 +16,7 @@ import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.lake.task.Tasks;
+import io.tidewater.lake.upkeep.Clocks;
 import io.tidewater.lake.upkeep.Janitor;
 import io.tidewater.lake.upkeep.MergeWorker;
 import io.tidewater.spi.cluster.Cluster;
@@ -67,6 +68,7 @@ public final class LakePart implements AutoCloseable {
                 new TableStore(store), cache, tasks, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, uploader);
+        Clocks.serve(node.peers());
         this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks, sealWriter::isBehind);
         this.roles =
                 new TableRoles(new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, tasks));

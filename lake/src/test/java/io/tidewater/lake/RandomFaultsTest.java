@@ -4,6 +4,7 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.FaultyStore;
@@ -155,7 +156,7 @@ class RandomFaultsTest {
             return;
         }
         long[] last = lastBoundaries.put(node, boundary);
-        assertThat(last == null || new Cut(Tables.ID, boundary, 1, Cut.NO_FLOOR).covers(last))
+        assertThat(last == null || new Cut(Tables.ID, boundary, 1, Floors.NONE).covers(last))
                 .as("the boundary never falls")
                 .isTrue();
         List<TableVersion> held = pins.computeIfAbsent(index, _ -> new ArrayList<>());

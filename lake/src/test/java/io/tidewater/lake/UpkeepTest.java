@@ -5,7 +5,7 @@ import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
@@ -249,7 +249,7 @@ class UpkeepTest {
         long now = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
         cluster.writeDurably(0, now - 9 * Tables.DAY);
         try (TableVersion untouched = cluster.pinCurrent(0)) {
-            assertThat(untouched.retentionFloorMicros()).isEqualTo(Cut.NO_FLOOR);
+            assertThat(untouched.floors()).isEqualTo(Floors.NONE);
         }
         cluster.writeDurably(1, now - 30 * Tables.DAY);
         cluster.writeDurably(2, now - 20 * Tables.DAY, now);
@@ -260,7 +260,7 @@ class UpkeepTest {
                                 .sum()
                         == 2);
         try (TableVersion version = cluster.pinCurrent(0)) {
-            assertThat(version.retentionFloorMicros()).isBetween(now - 11 * Tables.DAY, now - 9 * Tables.DAY);
+            assertThat(version.floors().highest()).isBetween(now - 11 * Tables.DAY, now - 9 * Tables.DAY);
             assertThat(cluster.rows(version))
                     .extracting(Row::timeMicros)
                     .containsExactlyInAnyOrder(now - 9 * Tables.DAY, now);

@@ -101,7 +101,7 @@ class DerivedFaultsTest {
             heal();
         } else if (draw < 39 && table.definition().retentionMillis() > 0) {
             long ageSeconds = (long) (30 * 86_400 * Math.pow(1 - (double) step / STEPS, 3)) + random.nextInt(600);
-            table.raiseFloor(Readings.NOW_MICROS - ageSeconds * 1_000_000);
+            table.setFloor(Readings.NOW_MICROS - ageSeconds * 1_000_000);
         }
     }
 

@@ -238,7 +238,7 @@ class DerivedLifecycleTest {
             return objects.size() > 3 && objects.stream().noneMatch(key -> key.startsWith("derived/7/66/"));
         });
         for (long daysKept : List.of(20, 3, 0)) {
-            table.raiseFloor(Readings.NOW_MICROS
+            table.setFloor(Readings.NOW_MICROS
                     - Duration.ofDays(daysKept).plusMinutes(7).toNanos() / 1_000);
             assertThat(Readings.read(cluster, "n1", PER_FEEDER, table.cut()))
                     .isEqualTo(Readings.recompute(cluster, PER_FEEDER, table.cut(), "true"));

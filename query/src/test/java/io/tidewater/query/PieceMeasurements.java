@@ -1,7 +1,7 @@
 package io.tidewater.query;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.derived.piece.Expiry;
@@ -77,7 +77,7 @@ public final class PieceMeasurements {
                 try (PieceWriter out = writer(kind, slabs)) {
                     Input input = new Input.TableRows(kind.inputColumns(table), batches, List.of(), null);
                     kind.build(input, table, out, Deadline.afterMillis(60_000));
-                    pieces.add(out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0));
+                    pieces.add(out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0));
                 }
             }
             long built = cpuNanos();
@@ -99,7 +99,7 @@ public final class PieceMeasurements {
     private Piece merge(PieceKind kind, List<Piece> pieces) throws IOException {
         try (PieceWriter out = writer(kind, null)) {
             kind.merge(pieces, Expiry.NONE, out, Deadline.afterMillis(60_000));
-            return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0);
+            return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }
 

@@ -3,10 +3,12 @@ package io.tidewater.query;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
@@ -58,7 +60,7 @@ final class TableModel {
     private final long[] replicated;
     private volatile long[] durable;
     private volatile long[] evicted;
-    private volatile long floorMicros = Cut.NO_FLOOR;
+    private volatile Floors floors = Floors.NONE;
     private volatile ClusterState state = ClusterState.UNKNOWN;
     private volatile TableDefinition definition;
     private long incarnation = 1;
@@ -84,7 +86,7 @@ final class TableModel {
     }
 
     synchronized Cut cut() {
-        return new Cut(definition.id(), replicated.clone(), definition.schema().version(), floorMicros);
+        return new Cut(definition.id(), replicated.clone(), definition.schema().version(), floors);
     }
 
     void write(int partition, ColumnBatch batch) {
@@ -102,8 +104,9 @@ final class TableModel {
         versionListeners.forEach(listener -> listener.accept(definition.id()));
     }
 
-    void raiseFloor(long micros) {
-        floorMicros = Math.max(floorMicros, micros);
+    /** Removes the durable rows before a time. */
+    void setFloor(long micros) {
+        floors = floors.plus(Floors.of(micros, durable));
         versionListeners.forEach(listener -> listener.accept(definition.id()));
     }
 
@@ -161,8 +164,29 @@ final class TableModel {
     /** The truth: these columns of every row within the cut. */
     Input rowsAt(Cut cut, PositionRanges only, List<Column> columns) {
         PositionRanges all = PositionRanges.upTo(cut.positions());
-        Input.Floor floor = Input.Floor.of(definition.timeColumn().orElse(null), cut.retentionFloorMicros());
-        return new Input.TableRows(columns, slices(only == null ? all : all.intersect(only)), List.of(), floor);
+        List<HotBatch> slices = slices(only == null ? all : all.intersect(only));
+        return new Input.TableRows(
+                columns, cut.floors().isEmpty() ? slices : kept(slices, cut.floors()), List.of(), null);
+    }
+
+    private List<HotBatch> kept(List<HotBatch> slices, Floors removed) {
+        List<HotBatch> runs = new ArrayList<>();
+        for (HotBatch slice : slices) {
+            ColumnVector times = slice.batch().column(slice.batch().indexOf(definition.timeFieldId()));
+            int from = slice.fromRow();
+            for (int row = from; row <= slice.toRow(); row++) {
+                if (row == slice.toRow()
+                        || (!times.isNull(row)
+                                && removed.removes(
+                                        slice.partition(), slice.firstPosition() + row, times.longAt(row)))) {
+                    if (row > from) {
+                        runs.add(new HotBatch(slice.partition(), slice.firstPosition(), slice.batch(), from, row));
+                    }
+                    from = row + 1;
+                }
+            }
+        }
+        return runs;
     }
 
     private synchronized List<HotBatch> slices(PositionRanges ranges) {
@@ -222,7 +246,10 @@ final class TableModel {
     }
 
     private Scans.Result run(Engine engine, ScanRequest request, AtomicLong counter, Deadline deadline) {
-        if (request.cut().retentionFloorMicros() < floorMicros) {
+        if (floors.highestBeyond(
+                        request.cut().floors(),
+                        PositionRanges.upTo(request.cut().positions()))
+                != Floors.NO_TIME) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The cut has expired");
         }
         Input.TableRows input = (Input.TableRows) rowsAt(request.cut(), request.only(), request.columns());
@@ -257,7 +284,7 @@ final class TableModel {
         }
     }
 
-    private record Version(long version, long[] boundary, long retentionFloorMicros) implements TableVersion {
+    private record Version(long version, long[] boundary, Floors floors) implements TableVersion {
         @Override
         public Stream<DataFile> files(List<ColumnFilter> filters, long[] after, Deadline deadline) {
             return Stream.empty();
@@ -271,7 +298,7 @@ final class TableModel {
         return new Catalog() {
             @Override
             public CompletableFuture<TableVersion> pin(long tableId, Deadline deadline) {
-                return CompletableFuture.completedFuture(new Version(1, durable, floorMicros));
+                return CompletableFuture.completedFuture(new Version(1, durable, floors));
             }
 
             @Override

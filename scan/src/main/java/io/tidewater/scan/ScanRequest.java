@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to read of one table, and what to compute where the rows are.
  *
- * @param cut its positions must be replicated; its retention floor is applied
+ * @param cut its positions must be replicated; its retention floors are applied
  * @param only if given, just the rows in these ranges, as far as they lie within the cut
  * @param columns at least one, from the cut's schema version, {@link Column#PARTITION} and {@link Column#POSITION}.
  *     List only those that are needed: the others are neither fetched nor sent

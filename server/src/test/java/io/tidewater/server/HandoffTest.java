@@ -8,6 +8,7 @@ import io.tidewater.client.Row;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.WriteAck;
@@ -211,8 +212,8 @@ class HandoffTest {
         }
 
         @Override
-        public long retentionFloorMicros() {
-            return forBoundary.retentionFloorMicros();
+        public Floors floors() {
+            return forBoundary.floors();
         }
 
         @Override

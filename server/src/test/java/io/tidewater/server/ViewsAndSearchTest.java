@@ -87,19 +87,30 @@ class ViewsAndSearchTest {
     }
 
     @Test
-    void viewsAndIndexesApplyTheRetentionFloor() {
+    void viewsAndIndexesApplyAFloorOnlyToTheRowsBeforeIt() {
         createTable("recent", ", retention = '20 days'");
         cluster.sql(0, "CREATE MATERIALIZED VIEW recent_load AS " + PER_MINUTE.formatted("recent"));
         String latest = "SELECT feeder, count(*) AS n, max(ts) AS latest FROM recent GROUP BY feeder";
         cluster.sql(0, "CREATE MATERIALIZED VIEW latest AS " + latest);
         cluster.sql(0, "CREATE SEARCH INDEX recent_words ON recent (note)");
         List<String> tokens = write("recent", "durable");
-        List.of("view:recent_load", "view:latest", "index:recent_words").forEach(stage -> await(tokens, stage));
-
+        List.of("durable", "view:recent_load", "view:latest", "index:recent_words")
+                .forEach(stage -> await(tokens, stage));
+        String old = "SELECT count(*) FROM recent WHERE ts < (SELECT max(ts) FROM recent) - INTERVAL 22 DAY";
+        eventually(() -> rows(old).equals("[[0]]"));
         assertExact("recent", "recent_load");
         assertSame("FROM latest", latest);
-        assertThat(cluster.sql(0, "SELECT sum(n) FROM latest").at("/rows/0/0").asInt())
-                .isBetween(400, 799);
+        int kept = cluster.sql(0, "SELECT sum(n) FROM latest").at("/rows/0/0").asInt();
+        assertThat(kept).isBetween(400, 799);
+
+        cluster.sql(0, "ALTER TABLE recent SET (retention = '1 year')");
+        int before =
+                cluster.sql(0, "SELECT count(*) FROM recent").at("/rows/0/0").asInt();
+        List<String> backfill = write("recent", "durable");
+        List.of("view:recent_load", "view:latest", "index:recent_words").forEach(stage -> await(backfill, stage));
+        assertThat(rows("SELECT count(*) FROM recent")).isEqualTo("[[%d]]".formatted(before + 800));
+        assertExact("recent", "recent_load");
+        assertSame("FROM latest", latest);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.log.sim.Promises.Invariant;
@@ -107,7 +108,7 @@ final class SimReader {
                     });
             return;
         }
-        Cut cut = new Cut(TABLE, positions, 1, Cut.NO_FLOOR);
+        Cut cut = new Cut(TABLE, positions, 1, Floors.NONE);
         Invariant.WATERMARKS_NEVER_GO_BACK.require(
                 cut.covers(floor), () -> cut + " came after " + Arrays.toString(floor));
         Invariant.TOKENS_NAME_THEIR_ROWS.require(

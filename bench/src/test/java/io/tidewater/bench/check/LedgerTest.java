@@ -12,6 +12,7 @@ import io.tidewater.bench.workload.StreamSpec;
 import io.tidewater.bench.workload.TableSpec;
 import io.tidewater.bench.workload.WorkloadFile;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
@@ -219,7 +220,7 @@ class LedgerTest {
     }
 
     private static Token tokenOf(long[] cut) {
-        return Token.of(List.of(new Cut(TABLE_ID, cut, 1, Cut.NO_FLOOR)));
+        return Token.of(List.of(new Cut(TABLE_ID, cut, 1, Floors.NONE)));
     }
 
     private static Watermarks durableAt(long[] cut) {

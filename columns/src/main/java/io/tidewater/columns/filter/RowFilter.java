@@ -5,7 +5,7 @@ import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Columns;
 import io.tidewater.columns.vector.Extent;
 import io.tidewater.columns.vector.Values;
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -41,6 +41,7 @@ public final class RowFilter {
 
     private final Consumer<ColumnBatch> batches;
     private final Values values = new Values(true);
+    private final Values partitions = new Values(true);
     private final Values positions = new Values(true);
     private final boolean usesEveryFilter;
     private List<Column> columns;
@@ -50,8 +51,7 @@ public final class RowFilter {
     private boolean manyGroups;
 
     private int[] selected = new int[0];
-    private @Nullable Column time;
-    private long floor;
+    private @Nullable Removal removal;
 
     /**
      * @param known the columns that filters may name; a filter on another is ignored
@@ -75,15 +75,19 @@ public final class RowFilter {
 
     /** The least value of a time column that is not below a retention floor. */
     public static long floorOf(ColumnType time, long micros) {
-        return time.kind() == ColumnType.Kind.DATE && micros != Cut.NO_FLOOR
+        return time.kind() == ColumnType.Kind.DATE && micros != Floors.NO_TIME
                 ? Math.ceilDiv(micros, TimeUnit.DAYS.toMicros(1))
                 : micros;
     }
 
-    /** Also leaves out rows whose time is below this. Those without a time stay. */
-    public void dropBefore(Column timeColumn, long micros) {
-        time = timeColumn;
-        floor = floorOf(timeColumn.type(), micros);
+    /** Also leaves out the rows that retention has removed. */
+    public void leaveOut(@Nullable Removal removed) {
+        removal = removed;
+    }
+
+    /** Whether it reads the positions of rows with these extents even if it is not told to test them. */
+    public boolean needsPositions(IntFunction<Extent> extents) {
+        return removal != null && removal.needsPositions(extents);
     }
 
     /** Whether no filter has been ignored. */
@@ -179,8 +183,8 @@ public final class RowFilter {
     public List<Integer> fieldsRead(boolean byPosition) {
         List<Column> read = new ArrayList<>(columns);
         conditions.forEach(condition -> read.add(condition.column()));
-        if (time != null) {
-            read.add(time);
+        if (removal != null) {
+            read.add(removal.time());
         }
         if (byPosition) {
             read.addAll(List.of(Column.PARTITION, Column.POSITION));
@@ -207,9 +211,8 @@ public final class RowFilter {
         }
         Columns<E> source = Columns.of(rows, values);
         int count = narrow(source, selected, rowCount);
-        if (count > 0 && time != null) {
-            source.load(time);
-            count = keep(count, row -> values.nulls[row] || values.words[row] >= floor);
+        if (count > 0 && removal != null) {
+            count = keepRetained(removal, source, rows, count);
         }
         if (count > 0 && only != null) {
             source.load(Column.PARTITION);
@@ -219,6 +222,26 @@ public final class RowFilter {
         if (count > 0) {
             take(source, count);
         }
+    }
+
+    private <E extends Exception> int keepRetained(
+            Removal removed, Columns<E> source, Columns.Loader<E> rows, int count) throws E {
+        source.load(removed.time());
+        long highest = removed.floors().highest();
+        int first = 0;
+        while (first < count && (values.nulls[selected[first]] || values.words[selected[first]] >= highest)) {
+            first++;
+        }
+        if (first == count) {
+            return count;
+        }
+        Columns.of(rows, partitions).load(Column.PARTITION);
+        Columns.of(rows, positions).load(Column.POSITION);
+        return keep(
+                count,
+                row -> values.nulls[row]
+                        || !removed.floors()
+                                .removes((int) partitions.words[row], positions.words[row], values.words[row]));
     }
 
     private <E extends Exception> void take(Columns<E> source, int count) throws E {

@@ -80,7 +80,8 @@ public final class FileRead {
 
     private List<Piece> piecesOf(Footer footer) {
         List<Piece> pieces = new ArrayList<>();
-        for (int fieldId : runs.isEmpty() ? List.<Integer>of() : filter.fieldsRead(only != null)) {
+        boolean byPosition = only != null || footer.anyGroup(filter::needsPositions);
+        for (int fieldId : runs.isEmpty() ? List.<Integer>of() : filter.fieldsRead(byPosition)) {
             int column = footer.indexOf(fieldId);
             for (PageRun run : column < 0 ? List.<PageRun>of() : runs) {
                 pieces.add(run.dataOf(column));

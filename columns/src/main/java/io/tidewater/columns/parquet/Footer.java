@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
@@ -232,10 +233,21 @@ public final class Footer {
 
     /** Whether rows whose columns have these extents may meet a filter. A field that the file lacks is all null. */
     boolean mayMatch(RowFilter filter, IntFunction<Extent> byColumn) {
-        return filter.mayMatch(fieldId -> {
+        return filter.mayMatch(byFieldId(byColumn));
+    }
+
+    /** Whether some row group passes a test of the extent of each field ID. */
+    public boolean anyGroup(Predicate<IntFunction<Extent>> test) {
+        return groups.stream()
+                .anyMatch(group ->
+                        test.test(byFieldId(column -> group.chunks.get(column).extent())));
+    }
+
+    private IntFunction<Extent> byFieldId(IntFunction<Extent> byColumn) {
+        return fieldId -> {
             int column = indexOf(fieldId);
             return column < 0 ? Extent.Special.EMPTY : byColumn.apply(column);
-        });
+        };
     }
 
     /** The field's place among the file's columns, or -1. */

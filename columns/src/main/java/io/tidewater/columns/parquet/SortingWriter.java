@@ -1,10 +1,9 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
-import io.tidewater.core.Cut;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ParquetFiles.Merge;
@@ -23,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +52,7 @@ final class SortingWriter implements AutoCloseable {
     private final List<Column> columns;
     private final @Nullable Column sortColumn;
     private final @Nullable Column timeColumn;
+    private final @Nullable Removal removal;
     private final Set<Integer> indexedFields;
     private final Merge how;
     private final Supplier<Path> newPath;
@@ -69,6 +70,7 @@ final class SortingWriter implements AutoCloseable {
         this.timeColumn = table.timeColumn().orElse(null);
         this.sortColumn = table.keyColumn().orElse(timeColumn);
         this.indexedFields = Set.copyOf(List.of(table.keyFieldId(), table.timeFieldId()));
+        this.removal = Removal.of(timeColumn, how.floors());
         this.how = how;
         this.newPath = newPath;
         this.space = space;
@@ -168,10 +170,11 @@ final class SortingWriter implements AutoCloseable {
 
     /** Regroups the sorted rows by day, leaving out those that are dropped. */
     private List<Group> splitByDay(Slice.Loader loader, int rows) throws IOException {
-        if (timeColumn == null || (!how.splitByDay() && how.dropBeforeMicros() == Cut.NO_FLOOR)) {
+        if (timeColumn == null || (!how.splitByDay() && removal == null)) {
             return List.of(new Group(NO_DAY, 0, rows, List.of()));
         }
-        long[] days = daysOf(load(loader, timeColumn));
+        BitSet removed = removal == null ? new BitSet() : removedRows(loader, removal);
+        long[] days = daysOf(load(loader, timeColumn), removed);
         int[] order = space.order;
         space.sorter.regroup(space.values, order);
         List<Group> groups = new ArrayList<>();
@@ -194,13 +197,35 @@ final class SortingWriter implements AutoCloseable {
         return groups;
     }
 
+    private BitSet removedRows(Slice.Loader loader, Removal removed) throws IOException {
+        Values times = load(loader, removed.time());
+        long highest = removed.floors().highest();
+        int[] old = IntStream.range(0, times.size)
+                .filter(row -> !times.nulls[row] && times.words[row] < highest)
+                .toArray();
+        BitSet rows = new BitSet();
+        if (old.length > 0) {
+            long[] oldTimes = wordsAt(old, times);
+            long[] partitions = wordsAt(old, load(loader, Column.PARTITION));
+            long[] positions = wordsAt(old, load(loader, Column.POSITION));
+            for (int at = 0; at < old.length; at++) {
+                rows.set(old[at], removed.floors().removes((int) partitions[at], positions[at], oldTimes[at]));
+            }
+        }
+        return rows;
+    }
+
+    private static long[] wordsAt(int[] rows, Values values) {
+        return Arrays.stream(rows).mapToLong(row -> values.words[row]).toArray();
+    }
+
     /** Replaces each time by the day under which its row is filed. */
-    private long[] daysOf(Values times) {
+    private long[] daysOf(Values times, BitSet removed) {
         boolean isDate = times.type.kind() == ColumnType.Kind.DATE;
-        long floor = RowFilter.floorOf(times.type, how.dropBeforeMicros());
+
         for (int row = 0; row < times.size; row++) {
             long time = times.words[row];
-            if (time < floor && !times.nulls[row]) {
+            if (removed.get(row)) {
                 times.words[row] = DROPPED;
             } else if (times.nulls[row] || !how.splitByDay()) {
                 times.words[row] = NO_DAY;

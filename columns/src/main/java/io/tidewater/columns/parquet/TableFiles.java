@@ -1,7 +1,7 @@
 package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.vector.Extent;
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 
 /** Seals and merges files. A call needs about a thirtieth of the node's memory, however many rows it is given. */
 public final class TableFiles implements ParquetFiles {
-    private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Cut.NO_FLOOR);
+    private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Floors.NONE);
     private static final long RECENT_MILLIS = 600_000;
     private static final int MAX_SLICE_ROWS = 1 << 21;
     private static final int MAX_IDLE_SPACES = 4;

@@ -2,6 +2,7 @@ package io.tidewater.derived.build;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -67,15 +68,15 @@ final class History {
         Cut cut = cutThrough(ranges, table);
         ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
         try (BatchStream rows = parts.scans().scanLocally(request, PieceMaker.workDeadline())) {
-            return maker.build(new Input.Stream(rows), ranges, cut.retentionFloorMicros(), table);
+            return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table);
         }
     }
 
-    /** The floor below which the catalog may have removed rows, and so below which no cut can be read in full. */
-    long retentionFloorMicros(long tableId) {
+    /** What the catalog may have removed. A cut that lacks these cannot be read in full. */
+    Floors floors(long tableId) {
         Deadline deadline = Deadline.afterMillis(CATALOG_MILLIS);
         try (TableVersion version = deadline.await(parts.catalog().pin(tableId, deadline))) {
-            return version.retentionFloorMicros();
+            return version.floors();
         }
     }
 
@@ -84,6 +85,6 @@ final class History {
         for (int range = 0; range < ranges.size(); range++) {
             positions[ranges.partition(range)] = ranges.through(range);
         }
-        return new Cut(table.id(), positions, table.schema().version(), retentionFloorMicros(table.id()));
+        return new Cut(table.id(), positions, table.schema().version(), floors(table.id()));
     }
 }

@@ -1,7 +1,7 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
@@ -134,7 +134,7 @@ public final class Keeper {
         try {
             return pieces.size() == 1 && pieces.getFirst().isStorable()
                     ? pieces.getFirst().retain()
-                    : maker.merge(pieces, Cut.NO_FLOOR, isForStore);
+                    : maker.merge(pieces, Floors.NO_TIME, isForStore);
         } finally {
             pieces.forEach(Piece::close);
         }
@@ -151,7 +151,7 @@ public final class Keeper {
             return Duty.SLEEP;
         }
         boolean expires = maker.table().retentionMillis() > 0;
-        long floorMicros = expires ? history.retentionFloorMicros(id.tableId()) : Cut.NO_FLOOR;
+        long floorMicros = expires ? history.floors(id.tableId()).highest() : Floors.NO_TIME;
         Expiry expiry = Expiry.of(kind.timeColumn(maker.table()), floorMicros);
         List<Manifest.Entry> expired =
                 mine.stream().filter(piece -> expiry.removesAll(piece.bounds())).toList();

@@ -1,6 +1,6 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.node.Duty;
@@ -109,7 +109,7 @@ final class LiveBuilder implements Duty.Task {
                 ? null
                 : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of(), null);
         try {
-            append.accept(maker.build(rows, step.ranges(), Cut.NO_FLOOR, table));
+            append.accept(maker.build(rows, step.ranges(), Floors.NO_TIME, table));
         } catch (TidewaterException e) {
             if (e.code().isTransient()) {
                 throw e;

@@ -1,7 +1,7 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.Expiry;
@@ -58,7 +58,7 @@ public final class PieceMaker {
         }
     }
 
-    /** @param floorMicros rows below it may be left out; {@link Cut#NO_FLOOR} keeps all */
+    /** @param floorMicros rows below it may be left out; {@link Floors#NO_TIME} keeps all */
     Piece merge(List<Piece> pieces, long floorMicros, boolean isForStore) throws IOException {
         TableDefinition table = table();
         PositionRanges ranges = PositionRanges.EMPTY;

@@ -1,12 +1,13 @@
 package io.tidewater.derived.piece;
 
 import io.tidewater.columns.filter.RowFilter;
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A retention floor as it applies to the rows of pieces. Rows without a time never expire.
+ * The highest retention floor, as it applies to the rows of pieces: they answer for no row before it. Whatever the floors
+ * have kept of those rows is read from the table. Rows without a time never expire.
  *
  * @param lowestKept in the column's own unit: days or microseconds
  */
@@ -14,7 +15,7 @@ public record Expiry(int fieldId, long lowestKept) {
     public static final Expiry NONE = new Expiry(0, Long.MIN_VALUE);
 
     public static Expiry of(@Nullable Column time, long floorMicros) {
-        if (time == null || floorMicros == Cut.NO_FLOOR) {
+        if (time == null || floorMicros == Floors.NO_TIME) {
             return NONE;
         }
         return new Expiry(time.fieldId(), RowFilter.floorOf(time.type(), floorMicros));

@@ -61,7 +61,7 @@ public final class PieceReader {
         Set<String> failed = new HashSet<>();
         for (int attempt = 1; stage != null && attempt <= MAX_ATTEMPTS; attempt++) {
             Manifest manifest = stage.state().manifest();
-            if (manifest.floorMicros() > request.cut.retentionFloorMicros()) {
+            if (manifest.floorMicros() > request.cut.floors().highest()) {
                 break;
             }
             long version = attempt == MAX_ATTEMPTS ? ReadProtocol.FINAL_PLAN : manifest.version();

@@ -111,7 +111,7 @@ final class Shares {
 
     private List<Asked> ask(Map<String, ReadProtocol.Share> shares, long manifestVersion) {
         ReadProtocol.Plan plan = new ReadProtocol.Plan(
-                stage, manifestVersion, limit, cut.retentionFloorMicros(), selection, deadline.remainingMillis());
+                stage, manifestVersion, limit, cut.floors().highest(), selection, deadline.remainingMillis());
         return peers.fanout().ask(ReadProtocol.OPEN, plan, shares, deadline).entrySet().stream()
                 .map(reply ->
                         new Asked(reply.getKey(), Objects.requireNonNull(shares.get(reply.getKey())), reply.getValue()))

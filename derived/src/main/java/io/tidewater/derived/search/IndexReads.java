@@ -2,12 +2,15 @@ package io.tidewater.derived.search;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.read.Concatenation;
+import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.ScanRequest;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows at a cut that match a search: in an index's pieces, and by testing each row that those do not cover. */
 public final class IndexReads implements Searches {
@@ -47,11 +51,15 @@ public final class IndexReads implements Searches {
         boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
         Selection.Sought sought =
                 new Selection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
-        Expiry expiry =
-                Expiry.of(read.table().timeColumn().orElse(null), read.cut().retentionFloorMicros());
+        Expiry expiry = Expiry.of(
+                read.table().timeColumn().orElse(null), read.cut().floors().highest());
         Selection selection = new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
-        PieceReader.Rest tested = ranges -> ranges.isEmpty() ? null : test(read, ranges, deadline);
+
         List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
+        PieceReader.Rest tested = uncovered -> {
+            Supplier<BatchStream> rest = rest(read, uncovered, deadline);
+            return rest == null ? null : rest.get();
+        };
         long indexId = read.index().id();
         PieceReader.Request hits = new PieceReader.Request(indexId, read.cut(), selection, hitColumns, tested);
         if (summary == null) {
@@ -60,8 +68,10 @@ public final class IndexReads implements Searches {
         if (sought.rollup() == null) {
             return summarize(summary, hitColumns, () -> pieces.read(hits, deadline), deadline);
         }
-        PieceReader.Rest summed = ranges ->
-                ranges.isEmpty() ? null : summarize(summary, hitColumns, () -> test(read, ranges, deadline), deadline);
+        PieceReader.Rest summed = uncovered -> {
+            Supplier<BatchStream> rest = rest(read, uncovered, deadline);
+            return rest == null ? null : summarize(summary, hitColumns, rest, deadline);
+        };
         List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
         return pieces.read(new PieceReader.Request(indexId, read.cut(), selection, columns, summed), deadline);
     }
@@ -73,21 +83,41 @@ public final class IndexReads implements Searches {
         return engine.run(new Statement(statement.sql(), statement.parameters(), inputs), deadline);
     }
 
-    private BatchStream test(Read read, PositionRanges ranges, Deadline deadline) {
+    /** The hits that pieces do not give, or null if there can be none. */
+    private @Nullable Supplier<BatchStream> rest(Read read, PositionRanges uncovered, Deadline deadline) {
+        Cut cut = read.cut();
+        OldRows old = OldRows.of(read.table(), cut, read.filters(), uncovered, 0);
+        if (uncovered.isEmpty() && old == null) {
+            return null;
+        }
+        return () -> new Concatenation(Results.columnsOf(read.columns()))
+                .add(() -> uncovered.isEmpty()
+                        ? null
+                        : raw.computeInTurn(
+                                read.index().id(), MAX_ROWS_WITHOUT_TURN, test(read, null), cut, uncovered, deadline))
+                .add(() -> old == null ? null : raw.compute(test(read, old), cut, old.ranges(), deadline));
+    }
+
+    private static RawRows.Work test(Read read, @Nullable OldRows old) {
         Column text = read.table().schema().find(read.index().fieldId()).orElseThrow();
-        List<Column> inputs = Stream.concat(read.columns().stream(), Stream.of(text))
+        List<Column> inputs = Stream.concat(
+                        read.columns().stream(), old == null ? Stream.of(text) : Stream.of(text, old.time()))
                 .map(IndexKind::plainlyNamed)
                 .distinct()
                 .toList();
-        String sql = "SELECT %s FROM %s WHERE matches(%s, $1)"
+        String sql = "SELECT %s FROM %s WHERE %smatches(%s, $1)"
                 .formatted(
                         read.columns().stream()
                                 .map(column -> IndexKind.plainlyNamed(column).name())
                                 .collect(Collectors.joining(", ")),
                         RawRows.INPUT,
+                        old == null
+                                ? ""
+                                : OldRows.isBeforeFloor(IndexKind.plainlyNamed(old.time()), read.cut()) + " AND ",
                         IndexKind.plainlyNamed(text).name());
-        RawRows.Work work =
-                new RawRows.Work(new Statement(sql, List.of(read.query()), Map.of()), inputs, read.filters());
-        return raw.computeInTurn(read.index().id(), MAX_ROWS_WITHOUT_TURN, work, read.cut(), ranges, deadline);
+        return new RawRows.Work(
+                new Statement(sql, List.of(read.query()), Map.of()),
+                inputs,
+                old == null ? read.filters() : old.filters());
     }
 }

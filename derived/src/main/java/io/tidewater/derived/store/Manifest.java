@@ -1,7 +1,7 @@
 package io.tidewater.derived.store;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
@@ -32,7 +32,7 @@ public record Manifest(
     public record Entry(String key, long sizeBytes, String writer, Bounds bounds) {}
 
     public static Manifest empty(int partitionCount) {
-        return new Manifest(FORMAT, 0, new long[partitionCount], Cut.NO_FLOOR, 0, List.of());
+        return new Manifest(FORMAT, 0, new long[partitionCount], Floors.NO_TIME, 0, List.of());
     }
 
     static Manifest parse(byte[] bytes) {

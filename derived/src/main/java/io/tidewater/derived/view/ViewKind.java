@@ -2,8 +2,8 @@ package io.tidewater.derived.view;
 
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.SortedRollup;
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -162,7 +162,7 @@ public final class ViewKind implements PieceKind {
                 }
                 try (PieceWriter part = out.another()) {
                     group(rows, deadline, part::addInOrder);
-                    parts.add(part.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0));
+                    parts.add(part.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0));
                 }
             }
             if (parts.size() == 1) {

@@ -8,18 +8,16 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.read.Concatenation;
+import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
-import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.ViewPlan;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,17 +44,17 @@ public final class ViewReads implements Views {
         }
         ViewLayout layout = kind.layout();
         ViewLayout.TimeKey key = layout.timeKey();
-        boolean hasFloor = cut.retentionFloorMicros() != Cut.NO_FLOOR
-                && read.table().timeColumn().isPresent();
+        boolean hasFloor = !cut.floors().isEmpty() && read.table().timeColumn().isPresent();
         if (hasFloor && key == null) {
             return PieceReader.withoutPieces(cut, columns, fromRows);
         }
-        PieceReader.Rest rest = hasFloor && key != null && key.widthMicros() > 0
+        PieceReader.Rest rest = hasFloor && key != null
                 ? ranges -> new Concatenation(columns)
                         .add(() -> fromRows.open(ranges))
-                        .add(() -> bucketAcrossFloor(read, layout, key, ranges, deadline))
+                        .add(() -> bucketsBeforeFloor(read, layout, key, ranges, deadline))
                 : fromRows;
-        Expiry expiry = Expiry.of(key == null ? null : key.column(), cut.retentionFloorMicros());
+        Expiry expiry =
+                Expiry.of(key == null ? null : key.column(), cut.floors().highest());
         Selection selection = new Selection(layout.shown(), read.keyFilters(), read.rowFilters(), expiry, null);
         return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
     }
@@ -75,29 +73,21 @@ public final class ViewReads implements Views {
                 : raw.compute(work, read.cut(), ranges, deadline);
     }
 
-    /** Pieces give only the buckets that start at the floor or later. These are the kept rows of the one before. */
-    private @Nullable BatchStream bucketAcrossFloor(
+    /** Pieces give only the buckets that start at the highest floor or later. These are the kept rows of the others. */
+    private @Nullable BatchStream bucketsBeforeFloor(
             Read read, ViewLayout layout, ViewLayout.TimeKey key, PositionRanges uncovered, Deadline deadline) {
         Cut cut = read.cut();
-        int timeFieldId = read.table().timeFieldId();
-        long endMicros = cut.retentionFloorMicros() + key.widthMicros();
-        List<ColumnFilter> filters = new ArrayList<>(read.rowFilters());
-        if (filters.stream()
-                .anyMatch(filter -> filter.fieldId() == timeFieldId
-                        && filter.lower() instanceof Long lower
-                        && lower >= endMicros)) {
+        OldRows old = OldRows.of(read.table(), cut, read.rowFilters(), uncovered, key.widthMicros());
+        if (old == null) {
             return null;
         }
-        filters.add(new ColumnFilter(timeFieldId, cut.retentionFloorMicros(), endMicros, List.of()));
-        String sql = "SELECT %s FROM (%s) WHERE %s < CAST(make_timestamp(CAST($1 AS BIGINT)) AS %s)"
+        String sql = "SELECT %s FROM (%s) WHERE %s"
                 .formatted(
                         layout.shown().stream().map(Column::name).collect(Collectors.joining(", ")),
                         layout.stored().partialSql(RawRows.INPUT),
-                        key.column().name(),
-                        key.column().type());
-        PositionRanges covered = PositionRanges.upTo(cut.positions()).minus(uncovered);
-        Statement statement = new Statement(sql, List.of(cut.retentionFloorMicros()), Map.of());
-        RawRows.Work work = new RawRows.Work(statement, layout.stored().tableColumns(), filters);
-        return covered.isEmpty() ? null : raw.compute(work, cut, covered, deadline);
+                        OldRows.isBeforeFloor(key.column(), cut));
+
+        RawRows.Work work = new RawRows.Work(Statement.of(sql), layout.stored().tableColumns(), old.filters());
+        return raw.compute(work, cut, old.ranges(), deadline);
     }
 }

@@ -2,7 +2,7 @@ package io.tidewater.derived.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.piece.Bounds;
 import io.tidewater.derived.piece.EmptyPieces;
@@ -33,7 +33,7 @@ class HandoverTest {
         assertThat(state.savable().all()).hasSize(1).isEqualTo(state.savable().urgent());
 
         Manifest.Entry saved = new Manifest.Entry(new StageId(1, 1).newPieceKey(0), 8, "me", Bounds.UNKNOWN);
-        state.learn(state.manifest().append(state.links().getFirst().piece().ranges(), saved, Cut.NO_FLOOR));
+        state.learn(state.manifest().append(state.links().getFirst().piece().ranges(), saved, Floors.NO_TIME));
         assertThat(state.dropStale(HANDOVER_NANOS)).isFalse();
         assertThat(state.ends()).containsExactly(20, 10, 5);
         assertThat(state.savable().all()).hasSize(1);

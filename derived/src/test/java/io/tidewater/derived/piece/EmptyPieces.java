@@ -1,6 +1,6 @@
 package io.tidewater.derived.piece;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +10,7 @@ public final class EmptyPieces {
     private EmptyPieces() {}
 
     public static Piece of(PositionRanges ranges) {
-        Piece.Footer footer = new Piece.Footer(ranges, Cut.NO_FLOOR, 0, Bounds.UNKNOWN, List.of(), Map.of());
+        Piece.Footer footer = new Piece.Footer(ranges, Floors.NO_TIME, 0, Bounds.UNKNOWN, List.of(), Map.of());
         return Piece.inMemory(footer, List.of(), () -> {});
     }
 }

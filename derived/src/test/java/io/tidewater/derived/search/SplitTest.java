@@ -2,7 +2,7 @@ package io.tidewater.derived.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -78,7 +78,7 @@ class SplitTest {
             }
             split.finish();
             pieces.forEach(Piece::close);
-            try (Piece merged = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
+            try (Piece merged = out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3)) {
                 for (int trial = 0; trial < 300; trial++) {
                     check(randomCase(3), texts, merged);
                 }
@@ -174,13 +174,13 @@ class SplitTest {
                     old.addSection(name, stream -> new OutputStreamDataOutput(stream).copyBytes(file, file.length()));
                 }
             }
-            try (Piece first = old.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
+            try (Piece first = old.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3)) {
                 out.addInOrder(new ColumnBatch(column(texts).bytes()));
                 split.add(Split.of(first));
                 split.add(column(texts.subList(3, 4)));
                 split.finish();
             }
-            try (Piece merged = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3)) {
+            try (Piece merged = out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3)) {
                 check(new Case("\"oil leak\"", text -> text.contains("oil leak")), texts, merged);
                 assertThat(IntStream.range(0, 4).map(Split.of(merged)::leastLength))
                         .containsExactly(0, 0, 0, 3);
@@ -264,7 +264,7 @@ class SplitTest {
             out.addInOrder(new ColumnBatch(column(texts).bytes()));
             split.add(column(texts));
             split.finish();
-            return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 3);
+            return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3);
         }
     }
 

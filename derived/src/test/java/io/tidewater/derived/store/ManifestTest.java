@@ -2,8 +2,8 @@ package io.tidewater.derived.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.piece.Bounds;
@@ -17,15 +17,15 @@ class ManifestTest {
     private final Manifest.Entry first = entry(0);
     private final Manifest.Entry second = entry(1);
     private final Manifest manifest = Manifest.empty(2)
-            .append(PositionRanges.of(0, 0, 10), first, Cut.NO_FLOOR)
-            .append(PositionRanges.between(new long[] {10, 0}, new long[] {20, 5}), second, Cut.NO_FLOOR);
+            .append(PositionRanges.of(0, 0, 10), first, Floors.NO_TIME)
+            .append(PositionRanges.between(new long[] {10, 0}, new long[] {20, 5}), second, Floors.NO_TIME);
 
     @Test
     void takesOnlyRangesThatStartAtItsBoundary() {
         assertThat(manifest.boundary()).containsExactly(20, 5);
         for (long after : List.of(4L, 6L)) {
             PositionRanges ranges = PositionRanges.between(new long[] {20, after}, new long[] {30, 9});
-            assertThat(manifest.append(ranges, entry(2), Cut.NO_FLOOR)).isSameAs(manifest);
+            assertThat(manifest.append(ranges, entry(2), Floors.NO_TIME)).isSameAs(manifest);
         }
         assertThat(manifest.boundary()).containsExactly(20, 5);
     }
@@ -33,7 +33,7 @@ class ManifestTest {
     @Test
     void anEditThatIsMadeTwiceChangesNothingMore() {
         List<Edit> edits = List.of(
-                new Edit.Append(PositionRanges.of(1, 5, 9), entry(2), Cut.NO_FLOOR),
+                new Edit.Append(PositionRanges.of(1, 5, 9), entry(2), Floors.NO_TIME),
                 new Edit.Replace(List.of(first.key(), second.key()), entry(2), 7),
                 new Edit.Replace(List.of(first.key()), null, 7),
                 new Edit.Admit(2),
@@ -49,8 +49,8 @@ class ManifestTest {
 
     @Test
     void ofTwoMergesThatShareAnInputOnlyOneWins() {
-        Manifest merged = manifest.replace(List.of(first.key()), entry(2), Cut.NO_FLOOR);
-        assertThat(merged.replace(List.of(first.key(), second.key()), entry(2), Cut.NO_FLOOR))
+        Manifest merged = manifest.replace(List.of(first.key()), entry(2), Floors.NO_TIME);
+        assertThat(merged.replace(List.of(first.key(), second.key()), entry(2), Floors.NO_TIME))
                 .isSameAs(merged);
     }
 
@@ -68,14 +68,14 @@ class ManifestTest {
                 new Collector(STAGE, listing, () -> known, edit -> stored[0] = edit.applyTo(stored[0]), 1);
 
         collector.run();
-        stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Cut.NO_FLOOR);
+        stored[0] = stored[0].append(PositionRanges.of(0, 20, 30), justInTime, Floors.NO_TIME);
         collector.run();
 
         assertThat(listing.keys(STAGE)).containsExactlyInAnyOrder(first.key(), second.key(), justInTime.key());
-        assertThat(stored[0].append(PositionRanges.of(1, 5, 9), slow, Cut.NO_FLOOR))
+        assertThat(stored[0].append(PositionRanges.of(1, 5, 9), slow, Floors.NO_TIME))
                 .isSameAs(stored[0]);
         assertThat(stored[0]
-                        .append(PositionRanges.of(1, 5, 9), entry(stored[0].version()), Cut.NO_FLOOR)
+                        .append(PositionRanges.of(1, 5, 9), entry(stored[0].version()), Floors.NO_TIME)
                         .boundary())
                 .containsExactly(30, 9);
     }

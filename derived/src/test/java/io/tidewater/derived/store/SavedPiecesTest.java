@@ -2,8 +2,8 @@ package io.tidewater.derived.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.Neighbours;
@@ -32,7 +32,7 @@ class SavedPiecesTest {
     void piecesKeptBetweenQueriesNeverKeepOthersOutOfTheCache() throws IOException {
         Path file = directory.resolve("piece");
         try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> directory.resolve("scratch"), null);
-                Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Cut.NO_FLOOR, 0)) {
+                Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Floors.NO_TIME, 0)) {
             piece.copyTo(file);
         }
         long sizeBytes = Files.size(file);

@@ -2,8 +2,8 @@ package io.tidewater.derived.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -163,7 +163,7 @@ class ViewKindTest {
         try (PieceWriter out = writer();
                 BatchStream stream = engine.run(history, deadline)) {
             kind.build(new Input.Stream(stream), table, out, deadline);
-            try (Piece piece = out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0)) {
+            try (Piece piece = out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0)) {
                 assertThat(finish(piece)).isEqualTo(query(sql, rows)).hasSize(piece.rowCount());
             }
         }
@@ -218,7 +218,7 @@ class ViewKindTest {
     private Piece build(List<HotBatch> rows) throws IOException {
         try (PieceWriter out = writer()) {
             kind.build(new Input.TableRows(kind.inputColumns(table), rows, List.of(), null), table, out, deadline);
-            return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0);
+            return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }
 
@@ -226,7 +226,7 @@ class ViewKindTest {
         try (PieceWriter out = writer()) {
             kind.merge(pieces, expiry, out, deadline);
             pieces.forEach(Piece::close);
-            return out.finish(PositionRanges.EMPTY, Cut.NO_FLOOR, 0);
+            return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }
 

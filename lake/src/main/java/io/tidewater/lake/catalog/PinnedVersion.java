@@ -1,6 +1,7 @@
 package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
@@ -49,8 +50,8 @@ public final class PinnedVersion implements TableVersion {
     }
 
     @Override
-    public long retentionFloorMicros() {
-        return root().floor().micros();
+    public Floors floors() {
+        return root().removed();
     }
 
     @Override

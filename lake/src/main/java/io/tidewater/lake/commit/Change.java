@@ -28,14 +28,22 @@ public sealed interface Change {
      */
     record Append(List<Span> spans, byte[] state, @Nullable DataFile file) implements Change {}
 
-    /** Swaps files for others that hold the same rows, apart from any below the retention floor. */
+    /** Swaps files for others that hold the same rows, apart from any under a retention floor. */
     record Replace(List<FileEntry> inputs, List<FileEntry> outputs) implements Change {}
 
     /** Creates the table, or takes a later revision of its definition. */
     record Define(TableDefinition table) implements Change {}
 
-    /** Raises the retention floor, and removes files whose rows all lie below it. */
-    record Expire(long floorMicros, List<FileEntry> files) implements Change {}
+    /**
+     * Sets a retention floor for the rows that an earlier version holds.
+     *
+     * @param through the boundary of version {@code basis}
+     * @param retentionMillis from which the floor was worked out. It is refused if the table has another by now
+     */
+    record SetFloor(long micros, long[] through, long basis, long retentionMillis) implements Change {}
+
+    /** Removes files whose rows all lie under a retention floor. */
+    record Expire(List<FileEntry> files) implements Change {}
 
     /** Swaps the first state files for a checkpoint that they add up to. */
     record Fold(List<Root.StateFile> folded, Root.StateFile checkpoint) implements Change {}

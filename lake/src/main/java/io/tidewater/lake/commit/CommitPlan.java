@@ -2,7 +2,7 @@ package io.tidewater.lake.commit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Judges changes against one version and works out the next. It does no I/O of its own and reads no clock. */
@@ -45,10 +46,11 @@ public final class CommitPlan {
     private final long[] boundary;
     private final long[] recordNumbers;
     private final List<Root.StateFile> stateFiles;
+    private final List<Root.Floor> floors;
     private final List<byte[]> deltas = new ArrayList<>();
 
     private TableDefinition table;
-    private Root.Floor floor;
+
     private long condemnedBelow;
     private boolean addsRows;
     private boolean changed;
@@ -63,7 +65,7 @@ public final class CommitPlan {
         this.recordNumbers = base.recordNumbers().clone();
         this.stateFiles = new ArrayList<>(base.stateFiles());
         this.table = base.table();
-        this.floor = base.floor();
+        this.floors = new ArrayList<>(base.floors());
         this.condemnedBelow = base.condemnedBelow();
         this.changed = base.version() == 0;
     }
@@ -74,7 +76,8 @@ public final class CommitPlan {
             case Change.Append append -> append(append);
             case Change.Replace replace -> replace(replace);
             case Change.Define(TableDefinition next) -> define(next);
-            case Change.Expire expire -> expire(expire);
+            case Change.SetFloor floor -> setFloor(floor);
+            case Change.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
             case Change.Fold fold -> fold(fold);
             case Change.Condemn(long belowVersion) -> condemn(belowVersion);
             case Change.RotateSnapshots() -> true;
@@ -115,7 +118,7 @@ public final class CommitPlan {
     private boolean replace(Change.Replace replace) {
         long lostRows = rows(replace.inputs()) - rows(replace.outputs());
         if (lostRows < 0
-                || (lostRows > 0 && floor.micros() == Cut.NO_FLOOR)
+                || (lostRows > 0 && floors.isEmpty())
                 || replace.outputs().stream().anyMatch(output -> isCondemned(output.key()))
                 || !layout.remove(replace.inputs())) {
             return false;
@@ -141,13 +144,16 @@ public final class CommitPlan {
         return true;
     }
 
-    private boolean expire(Change.Expire expire) {
-        if (!layout.remove(expire.files())) {
+    private boolean setFloor(Change.SetFloor change) {
+        Root.Floor floor = new Root.Floor(change.micros(), change.through(), change.basis(), version);
+        Predicate<Root.Floor> replaced = old -> floor.rows().includes(old.rows());
+        if (change.retentionMillis() != table.retentionMillis()
+                || floors.stream().anyMatch(old -> old.rows().includes(floor.rows()))
+                || floors.stream().filter(replaced.negate()).count() >= Floors.MAX_COUNT) {
             return false;
         }
-        if (expire.floorMicros() > floor.micros()) {
-            floor = new Root.Floor(expire.floorMicros(), version);
-        }
+        floors.removeIf(replaced);
+        floors.add(floor);
         return true;
     }
 
@@ -211,7 +217,7 @@ public final class CommitPlan {
                 recordNumbers,
                 manifests,
                 stateFiles,
-                floor,
+                floors,
                 condemnedBelow,
                 History.keep(base.kept(), snapshot, settings.snapshotRetentionMillis()),
                 History.landmarks(base.landmarks(), commit));

@@ -1,6 +1,8 @@
 package io.tidewater.lake.format;
 
-import io.tidewater.core.Cut;
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import io.tidewater.core.Floors;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
  * @param boundary by partition, the position of its durable end
  * @param recordNumbers by partition, the record number of its durable end
  * @param stateFiles folded in order, they give every partition's state
+ * @param floors oldest first
  * @param condemnedBelow no later commit adds an object whose basis is below this
  * @param kept the long-lived snapshots, oldest first
  * @param landmarks earlier versions whose roots are kept for their boundaries, oldest first
@@ -26,14 +29,36 @@ public record Root(
         long[] recordNumbers,
         List<ManifestRef> manifests,
         List<StateFile> stateFiles,
-        Floor floor,
+
+        @JsonAlias("floor") @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+        List<Floor> floors,
+
         long condemnedBelow,
         List<Snapshot> kept,
         List<CommitId> landmarks) {
     public record StateFile(String key, long sizeBytes) {}
 
-    /** The retention floor, and the version that set it. */
-    public record Floor(long micros, long version) {}
+    /**
+     * A retention floor.
+     *
+     * @param through the boundary of version {@code basis}, which the floor applies up to
+     * @param version the one that set it
+     */
+    public record Floor(long micros, long[] through, long basis, long version) {
+        public Floors.Floor rows() {
+            return new Floors.Floor(micros, through);
+        }
+    }
+
+    /** Releases before 0.3.0 stored one floor without positions, and applied it to every row. */
+    public Root {
+        floors = floors.stream()
+                .filter(floor -> floor.micros() != Floors.NO_TIME)
+                .map(floor -> floor.basis() > 0
+                        ? floor
+                        : new Floor(floor.micros(), boundary, snapshot.version(), floor.version()))
+                .toList();
+    }
 
     /** Version 0, which is never stored. */
     public static Root beforeFirst(TableDefinition table) {
@@ -44,7 +69,7 @@ public record Root(
                 new long[table.partitionCount()],
                 List.of(),
                 List.of(),
-                new Floor(Cut.NO_FLOOR, 0),
+                List.of(),
                 0,
                 List.of(),
                 List.of());
@@ -62,6 +87,13 @@ public record Root(
         return snapshot.version();
     }
 
+    /** The rows that retention has removed. */
+    public Floors removed() {
+        return floors.isEmpty()
+                ? Floors.NONE
+                : new Floors(floors.stream().map(Floor::rows).toList());
+    }
+
     public LogMark end(int partition) {
         return new LogMark(recordNumbers[partition], boundary[partition]);
     }
@@ -72,7 +104,7 @@ public record Root(
 
     public Root withManifests(List<ManifestRef> others) {
         return new Root(
-                table, snapshot, boundary, recordNumbers, others, stateFiles, floor, condemnedBelow, kept, landmarks);
+                table, snapshot, boundary, recordNumbers, others, stateFiles, floors, condemnedBelow, kept, landmarks);
     }
 
     /** Every object that this version needs, other than data files. */

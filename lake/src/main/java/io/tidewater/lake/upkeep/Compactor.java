@@ -1,10 +1,8 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Change;
@@ -37,7 +35,6 @@ final class Compactor implements AutoCloseable {
     private static final long IDLE_ROUND_MILLIS = 1_000;
     private static final int JOBS_PER_LANE = 2;
     private static final long FAILED_WORKER_MILLIS = 1_000;
-    private static final int MAX_EXPIRED_FILES = 10_000;
 
     /** A merge may take hours, so its worker is asked meanwhile whether it can still be reached. */
     private static final long PROBE_GAP_MILLIS = 2_000;
@@ -50,6 +47,7 @@ final class Compactor implements AutoCloseable {
 
     private final CommitterTerm duty;
     private final MergePolicy policy;
+    private final Expirer expirer;
     private final Loop loop;
     private volatile long debtBytes;
     private volatile long oldestBasis = Long.MAX_VALUE;
@@ -64,6 +62,7 @@ final class Compactor implements AutoCloseable {
 
     Compactor(CommitterTerm duty) {
         this.duty = duty;
+        this.expirer = new Expirer(duty);
         this.policy = new MergePolicy(duty.settings());
         this.loop = new Loop("Compacting table " + duty.tableId());
         Loop.Step round = duty.pinned(this::round);
@@ -112,7 +111,7 @@ final class Compactor implements AutoCloseable {
         Set<String> busy = new HashSet<>();
         running.forEach(job -> job.job().inputs().forEach(input -> busy.add(input.key())));
         List<MergePolicy.Job> jobs = new ArrayList<>();
-        for (FileEntry entry : applyRetention(version, busy)) {
+        for (FileEntry entry : expirer.round(version, busy)) {
             busy.add(entry.key());
             jobs.add(policy.job(root, List.of(entry)));
         }
@@ -158,37 +157,6 @@ final class Compactor implements AutoCloseable {
         }
         unsettled = now;
         return now.values().stream().flatMap(List::stream);
-    }
-
-    /**
-     * Raises the floor and removes the files below it. Returns those that must be rewritten, since they straddle it.
-     */
-    private List<FileEntry> applyRetention(KnownVersion version, Set<String> busy) {
-        Root root = version.root();
-        Column time = root.table().timeColumn().orElse(null);
-        long floorMicros = Retention.targetMicros(root, System.currentTimeMillis());
-        if (time == null || floorMicros == Cut.NO_FLOOR) {
-            return List.of();
-        }
-        List<FileEntry> old = version.stream(
-                        root.manifests().stream()
-                                .filter(ref -> Retention.mayReachBelow(ref, floorMicros))
-                                .toList(),
-                        entry -> Retention.reachesBelow(entry, time, floorMicros) && !busy.contains(entry.key()),
-                        Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS))
-                .limit(MAX_EXPIRED_FILES)
-                .toList();
-        List<FileEntry> expired = old.stream()
-                .filter(entry -> Retention.liesBelow(entry, time, floorMicros))
-                .toList();
-        if (!expired.isEmpty() || (!old.isEmpty() && floorMicros > root.floor().micros())) {
-            duty.committer().commit(new Change.Expire(floorMicros, expired));
-            old.forEach(entry -> busy.add(entry.key()));
-            return List.of();
-        }
-        return old.stream()
-                .filter(entry -> !Retention.isTrimmed(entry, root.floor()))
-                .toList();
     }
 
     /**

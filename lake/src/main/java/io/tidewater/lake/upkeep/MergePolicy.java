@@ -1,5 +1,6 @@
 package io.tidewater.lake.upkeep;
 
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.Bounds;
@@ -48,9 +49,9 @@ public final class MergePolicy {
 
     /**
      * @param day of every output, unless {@code splitByDay}
-     * @param floorMicros rows below this are left out
+     * @param floors the rows that these remove are left out
      */
-    public record Job(List<FileEntry> inputs, boolean splitByDay, int day, long floorMicros) {
+    public record Job(List<FileEntry> inputs, boolean splitByDay, int day, Floors floors) {
         public long bytes() {
             return inputs.stream().mapToLong(input -> input.file().sizeBytes()).sum();
         }
@@ -186,8 +187,8 @@ public final class MergePolicy {
 
     /** A merge of files of one group. */
     public Job job(Root root, List<FileEntry> inputs) {
-        long floorMicros = root.floor().micros();
-        Job whole = new Job(inputs, false, inputs.getFirst().day(), floorMicros);
+        Floors floors = root.removed();
+        Job whole = new Job(inputs, false, inputs.getFirst().day(), floors);
         Column time = root.table().timeColumn().orElse(null);
         if (time == null || whole.day() != FileEntry.UNSPLIT) {
             return whole;
@@ -198,9 +199,9 @@ public final class MergePolicy {
                 .orElseThrow();
         long days = times.lastDay() - times.firstDay() + 1;
         if (days == 1 && !times.mayHaveNulls()) {
-            return new Job(inputs, false, (int) times.firstDay(), floorMicros);
+            return new Job(inputs, false, (int) times.firstDay(), floors);
         }
         boolean split = whole.rows() / days >= MIN_ROWS_PER_DAY || whole.bytes() >= settings.settledBytes();
-        return new Job(inputs, split, FileEntry.UNSPLIT, floorMicros);
+        return new Job(inputs, split, FileEntry.UNSPLIT, floors);
     }
 }

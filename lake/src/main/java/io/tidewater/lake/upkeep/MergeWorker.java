@@ -1,6 +1,5 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -117,7 +116,7 @@ public final class MergeWorker implements AutoCloseable {
         try {
             long lostRows = job.rows()
                     - written.stream().mapToLong(ParquetFiles.Written::rowCount).sum();
-            if (lostRows < 0 || (lostRows > 0 && job.floorMicros() == Cut.NO_FLOOR)) {
+            if (lostRows < 0 || (lostRows > 0 && job.floors().isEmpty())) {
                 throw new IllegalStateException(
                         "A merge of %d rows wrote %d".formatted(job.rows(), job.rows() - lostRows));
             }
@@ -177,7 +176,7 @@ public final class MergeWorker implements AutoCloseable {
                     new ParquetFiles.Merge(
                             order.job().splitByDay(),
                             targetFileBytes,
-                            order.job().floorMicros()));
+                            order.job().floors()));
         } finally {
             millis.add(Tasks.nowMillis() - startMillis);
         }

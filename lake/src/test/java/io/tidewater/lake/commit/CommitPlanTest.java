@@ -2,11 +2,15 @@ package io.tidewater.lake.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LoneTable;
@@ -51,6 +55,18 @@ class CommitPlanTest {
         assertThat(result.taken()).containsExactly(true, false, false, false, true);
         assertThat(table.root().boundary()).containsExactly(8, 0);
         assertThat(table.root().snapshot().totalFiles()).isEqualTo(2);
+    }
+
+    @Test
+    void theFloorOfAnEarlierReleaseAppliesToTheRowsOfItsVersion() {
+        table.commit(append(records(0, 0, 5)));
+        ObjectNode stored = Records.fromBytes(Records.toBytes(table.root()), ObjectNode.class);
+        stored.remove("floors");
+        for (long micros : List.of(Floors.NO_TIME, 77L)) {
+            stored.putObject("floor").put("micros", micros).put("version", 1);
+            assertThat(Records.fromBytes(Records.toBytes(stored), Root.class).removed())
+                    .isEqualTo(Floors.of(micros, new long[] {5, 0}));
+        }
     }
 
     @Test

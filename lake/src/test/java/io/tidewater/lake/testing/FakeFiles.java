@@ -79,7 +79,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
         }
         Map<Integer, List<Row>> days = inputs.stream()
                 .flatMap(path -> Row.fromBytes(unchecked(() -> Files.readAllBytes(path))).stream())
-                .filter(row -> row.timeMicros() >= how.dropBeforeMicros())
+                .filter(row -> !how.floors().removes(row.partition(), row.position(), row.timeMicros()))
                 .collect(Collectors.groupingBy(
                         row -> how.splitByDay() ? (int) Math.floorDiv(row.timeMicros(), Tables.DAY) : 0));
         return days.entrySet().stream()

@@ -2,7 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
@@ -80,7 +80,7 @@ class MergePolicyTest {
 
     private static MergePolicy.Job jobOf(int day, long rows) {
         return new MergePolicy.Job(
-                List.of(new FileEntry(Tables.file(0, 1, rows, 0, 0), day, 1, 1)), false, day, Cut.NO_FLOOR);
+                List.of(new FileEntry(Tables.file(0, 1, rows, 0, 0), day, 1, 1)), false, day, Floors.NONE);
     }
 
     @Test

@@ -3,11 +3,13 @@ package io.tidewater.scan.coordinator;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,18 +91,22 @@ final class ReadPlanner {
         return new Split(cold, hot, cold.equals(durable) ? null : cold);
     }
 
-    /** Fails if files, from which rows below {@code removedBelowMicros} may be gone, cannot give the cut's answer. */
-    static void checkRetention(Cut cut, long removedBelowMicros, @Nullable Column time, List<ColumnFilter> filters) {
-        if (time == null || removedBelowMicros <= cut.retentionFloorMicros()) {
+    /** Fails if files, from which the rows under the {@code committed} floors may be gone, cannot give the cut's answer. */
+    static void checkRetention(
+            Cut cut, Floors committed, PositionRanges ranges, @Nullable Column time, List<ColumnFilter> filters) {
+        if (time == null) {
             return;
         }
-        long kept = RowFilter.floorOf(time.type(), removedBelowMicros);
-        if (RowFilter.floorOf(time.type(), cut.retentionFloorMicros()) < kept
+        LongUnaryOperator unit = micros -> RowFilter.floorOf(time.type(), micros);
+        long kept = committed.inUnit(unit).highestBeyond(cut.floors().inUnit(unit), ranges);
+        if (kept != Floors.NO_TIME
                 && filters.stream().noneMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
             throw new TidewaterException(
                     ErrorCode.CUT_EXPIRED,
                     "Retention has removed rows of this cut from before %s"
-                            .formatted(Instant.EPOCH.plus(removedBelowMicros, ChronoUnit.MICROS)));
+                            .formatted(Instant.EPOCH.plus(
+                                    kept,
+                                    time.type().kind() == ColumnType.Kind.DATE ? ChronoUnit.DAYS : ChronoUnit.MICROS)));
         }
     }
 

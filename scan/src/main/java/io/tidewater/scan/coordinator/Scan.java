@@ -234,7 +234,8 @@ final class Scan {
         }
         ReadPlanner.checkRetention(
                 request.cut(),
-                version.retentionFloorMicros(),
+                version.floors(),
+                split.cold(),
                 table.timeColumn().orElse(null),
                 request.filters());
         try (Stream<DataFile> planned =

@@ -1,6 +1,7 @@
 package io.tidewater.scan.engine;
 
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -65,7 +66,7 @@ public sealed interface Input {
     record Floor(Column time, long micros) {
         /** Null if there is no time column or the floor is {@link Cut#NO_FLOOR}. */
         public static @Nullable Floor of(@Nullable Column time, long micros) {
-            return time == null || micros == Cut.NO_FLOOR ? null : new Floor(time, micros);
+            return time == null || micros == Floors.NO_TIME ? null : new Floor(time, micros);
         }
     }
 }

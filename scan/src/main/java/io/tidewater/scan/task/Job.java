@@ -1,5 +1,6 @@
 package io.tidewater.scan.task;
 
+import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ColumnBatch;
@@ -33,7 +34,7 @@ public record Job(
         List<ColumnFilter> filters,
         @Nullable Column key,
         boolean picksRows,
-        Input.@Nullable Floor floor,
+        @Nullable Removal removal,
         @Nullable Sql sql) {
     /** A fragment as it travels. */
     public record Sql(
@@ -82,7 +83,7 @@ public record Job(
                 request.filters(),
                 key,
                 key != null || fewOfRanges || request.fragment() == null,
-                Input.Floor.of(table.timeColumn().orElse(null), request.cut().retentionFloorMicros()),
+                Removal.of(table.timeColumn().orElse(null), request.cut().floors()),
                 request.fragment() == null ? null : Sql.of(request.fragment()));
     }
 
@@ -97,9 +98,7 @@ public record Job(
 
     public RowFilter filter(Consumer<ColumnBatch> batches) {
         RowFilter filter = new RowFilter(filtered, filters, columns, batches);
-        if (floor != null) {
-            filter.dropBefore(floor.time(), floor.micros());
-        }
+        filter.leaveOut(removal);
         return filter;
     }
 }

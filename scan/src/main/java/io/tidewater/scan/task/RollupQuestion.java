@@ -1,12 +1,12 @@
 package io.tidewater.scan.task;
 
+import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
-import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ public record RollupQuestion(Shape shape, long lower) {
             Rollup rollup,
             List<Column> filtered,
             List<ColumnFilter> filters,
-            Input.@Nullable Floor floor,
+            @Nullable Removal removal,
             int sliding) {}
 
     /**
@@ -74,11 +74,11 @@ public record RollupQuestion(Shape shape, long lower) {
                         && lower % by.step() == 0) {
                     filters.set(index, new ColumnFilter(filter.fieldId(), null, filter.upper(), filter.anyOf()));
                     return new RollupQuestion(
-                            new Shape(job.tableId(), rollup, job.filtered(), filters, job.floor(), key), lower);
+                            new Shape(job.tableId(), rollup, job.filtered(), filters, job.removal(), key), lower);
                 }
             }
         }
-        return new RollupQuestion(new Shape(job.tableId(), rollup, job.filtered(), filters, job.floor(), -1), 0);
+        return new RollupQuestion(new Shape(job.tableId(), rollup, job.filtered(), filters, job.removal(), -1), 0);
     }
 
     /** Whether an answer to the same shape has all that this needs of its rows. */

@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.Footer;
@@ -80,7 +81,10 @@ final class TaskRun {
         this.job = task.job();
         this.exchange = exchange;
         RowFilter rollup = job.rollup(exchange::add);
-        this.picksRows = job.picksRows() || rollup != null;
+        Removal removal = job.removal();
+        this.picksRows = job.picksRows()
+                || rollup != null
+                || (removal != null && removal.floors().mayRemove(task.hot()));
         this.filter = rollup != null ? rollup : job.filter(job.sql() == null ? exchange::add : this::pick);
         this.kept = rollup == null || job.key() != null
                 ? null
@@ -186,7 +190,7 @@ final class TaskRun {
         if (picksRows) {
             filter.addAll(batches, exchange::check);
         } else if (!batches.isEmpty()) {
-            runFragment(new Input.TableRows(job.columns(), batches, List.of(), job.floor()));
+            runFragment(new Input.TableRows(job.columns(), batches, List.of(), null));
         }
     }
 
@@ -211,13 +215,17 @@ final class TaskRun {
 
     /**
      * Returns how many rows it read. It does nothing and returns none if a file has a wider type than the cut's: DuckDB
-     * would narrow every row of it, and fail on a later row that does not fit.
+     * would narrow every row of it, and fail on a later row that does not fit. The same goes for a file that may still hold rows which
+     * retention has removed, since only a {@link RowFilter} leaves those out.
      */
     private OptionalLong scanInEngine(OpenFiles files, @Nullable PositionRanges only) {
         record Ready(Footer footer, @Nullable Path path) {}
+        Removal removal = job.removal();
         List<Integer> fields = job.filter(_ -> {}).fieldsRead(only != null);
         List<Ready> all = files.prepareInParallel((file, footer) -> {
-            if (footer.rowCount() == 0 || !footer.fitsIn(job.columns())) {
+            if (footer.rowCount() == 0
+                    || !footer.fitsIn(job.columns())
+                    || (removal != null && footer.anyGroup(removal::mayApply))) {
                 return new Ready(footer, null);
             }
             Path path = file.fetch(footer.piecesFor(fields));
@@ -237,7 +245,7 @@ final class TaskRun {
                         List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
             }
         }
-        runFragment(new Input.TableRows(job.columns(), List.of(), inputs, job.floor()));
+        runFragment(new Input.TableRows(job.columns(), List.of(), inputs, null));
         return OptionalLong.of(
                 all.stream().mapToLong(file -> file.footer().rowCount()).sum());
     }

@@ -19,8 +19,8 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Extent;
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
@@ -126,14 +126,25 @@ class TableFilesTest {
         List<Written> sealed =
                 List.of(seal(SampleRows.table(4, timeFieldId, keyFieldId, OLD), old), seal(table, mixed));
         List<HotBatch> all = Stream.concat(old.stream(), mixed.stream()).toList();
-        assertSameRows(sealed, all, null);
+        assertSameRows(sealed, all, "true");
 
-        List<Written> merged = files.merge(table, pathsOf(sealed), new Merge(false, 1 << 20, Cut.NO_FLOOR));
-        assertSameRows(merged, all, null);
+        List<Written> merged = files.merge(table, pathsOf(sealed), new Merge(false, 1 << 20, Floors.NONE));
+        assertSameRows(merged, all, "true");
 
-        long floorMicros = -100_000_000_000L;
-        List<Written> daily = files.merge(table, pathsOf(merged), new Merge(true, 1 << 30, floorMicros));
-        assertSameRows(daily, all, Input.Floor.of(table.timeColumn().orElse(null), floorMicros));
+        long[] through = all.stream()
+                .filter(batch -> batch.partition() == 3)
+                .findFirst()
+                .map(first -> new long[] {Long.MAX_VALUE, 0, 0, first.firstPosition() + rows / 2})
+                .orElseThrow();
+        List<Written> daily =
+                files.merge(table, pathsOf(merged), new Merge(true, 1 << 30, Floors.of(-100_000_000_000L, through)));
+        assertSameRows(
+                daily,
+                all,
+                timeFieldId == 0
+                        ? "true"
+                        : "(c%d < make_timestamp(-100000000000) AND (_partition = 0 OR _partition = 3 AND _position <= %d)) IS NOT TRUE"
+                                .formatted(timeFieldId, through[3]));
         for (Written file : timeFieldId == 0 ? List.<Written>of() : daily) {
             assertThat(query(
                             "SELECT DISTINCT (c%d::DATE - DATE '1970-01-01')::INTEGER FROM f".formatted(timeFieldId),
@@ -270,16 +281,19 @@ class TableFilesTest {
         bytes[bytes.length * 9 / 10] ^= 1;
         Files.write(file.path(), bytes);
         int before = directory.toFile().list().length;
-        assertThatThrownBy(() -> files.merge(table, List.of(file.path()), new Merge(false, 1, Cut.NO_FLOOR)))
+        assertThatThrownBy(() -> files.merge(table, List.of(file.path()), new Merge(false, 1, Floors.NONE)))
                 .hasMessageContaining("checksum");
         assertThat(directory.toFile().list()).hasSize(before);
     }
 
-    private static void assertSameRows(List<Written> written, List<HotBatch> hot, Input.Floor floor) {
-        Map<String, Input> inputs = Map.of("f", inputOf(written), "h", new Input.TableRows(ALL, hot, List.of(), floor));
-        assertThat(query("(FROM f EXCEPT ALL FROM h) UNION ALL (FROM h EXCEPT ALL FROM f) LIMIT 4", inputs))
+    private static void assertSameRows(List<Written> written, List<HotBatch> hot, String kept) {
+        Map<String, Input> inputs = Map.of("f", inputOf(written), "h", new Input.TableRows(ALL, hot, List.of(), null));
+        assertThat(query(
+                        "WITH k AS (FROM h WHERE %s) (FROM f EXCEPT ALL FROM k) UNION ALL (FROM k EXCEPT ALL FROM f) LIMIT 4"
+                                .formatted(kept),
+                        inputs))
                 .isEmpty();
-        assertThat(query("SELECT count(*) FROM h", inputs))
+        assertThat(query("SELECT count(*) FROM h WHERE " + kept, inputs))
                 .containsExactly(
                         List.of(written.stream().mapToLong(Written::rowCount).sum()));
         written.forEach(file -> assertThat(file.path()).hasSize(file.sizeBytes()));

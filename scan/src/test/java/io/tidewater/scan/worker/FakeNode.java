@@ -2,6 +2,7 @@ package io.tidewater.scan.worker;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -134,8 +135,8 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
             }
 
             @Override
-            public long retentionFloorMicros() {
-                return version.floorMicros();
+            public Floors floors() {
+                return version.floors();
             }
 
             @Override

@@ -3,6 +3,7 @@ package io.tidewater.scan.worker;
 import io.tidewater.columns.parquet.SampleRows;
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Every row ever written to one table, and its catalog versions over real files. */
 final class FakeTable {
-    record Version(long[] boundary, List<DataFile> files, long floorMicros) {}
+    record Version(long[] boundary, List<DataFile> files, Floors floors) {}
 
     volatile TableDefinition definition;
 
@@ -34,7 +35,7 @@ final class FakeTable {
         this.store = store;
         parquet = new TableFiles(() -> store.resolve(UUID.randomUUID().toString()), 1 << 26);
         ends = new long[definition.partitionCount()];
-        versions.add(new Version(ends.clone(), List.of(), Cut.NO_FLOOR));
+        versions.add(new Version(ends.clone(), List.of(), Floors.NONE));
         Arrays.fill(ends, Position.of(1, 0));
         Stream.generate(ArrayList<HotBatch>::new).limit(ends.length).forEach(logs::add);
     }
@@ -59,7 +60,7 @@ final class FakeTable {
                 definition.id(),
                 ends.clone(),
                 definition.schema().version(),
-                version(0).floorMicros());
+                version(0).floors());
     }
 
     /** The version this many commits ago, or the first. */
@@ -89,22 +90,30 @@ final class FakeTable {
         if (!rows.isEmpty()) {
             files.add(fileOf(parquet.seal(definition, SampleRows.pinned(rows, ranges)), 0, writer));
         }
-        versions.add(new Version(ends.clone(), files, version(0).floorMicros()));
+        versions.add(new Version(ends.clone(), files, version(0).floors()));
     }
 
     synchronized long numberOf(Version version) {
         return versions.indexOf(version) + 1L;
     }
 
+    /** Sets a floor for the sealed rows, and leaves the files as they are. */
+    synchronized void setFloor(long micros) {
+        Version last = version(0);
+        versions.add(
+                new Version(last.boundary(), last.files(), last.floors().plus(Floors.of(micros, last.boundary()))));
+    }
+
     synchronized void compact(long floorMicros) {
+        Floors floors =
+                version(0).floors().plus(Floors.of(floorMicros, version(0).boundary()));
         List<Path> inputs = version(0).files().stream()
                 .map(file -> store.resolve(file.key()))
                 .toList();
-        List<DataFile> files =
-                parquet.merge(definition, inputs, new ParquetFiles.Merge(true, 1 << 30, floorMicros)).stream()
-                        .map(file -> fileOf(file, 1, ""))
-                        .toList();
-        versions.add(new Version(version(0).boundary(), files, floorMicros));
+        List<DataFile> files = parquet.merge(definition, inputs, new ParquetFiles.Merge(true, 1 << 30, floors)).stream()
+                .map(file -> fileOf(file, 1, ""))
+                .toList();
+        versions.add(new Version(version(0).boundary(), files, floors));
     }
 
     private static DataFile fileOf(ParquetFiles.Written file, int level, String writer) {

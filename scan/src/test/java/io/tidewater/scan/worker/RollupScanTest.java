@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.Scans;
@@ -58,7 +59,7 @@ class RollupScanTest extends ScanFixture {
             write(random.nextInt(8), round % 30 == 0 ? 1_000 : 30);
             cuts.add(table.cut());
             if (round % 50 == 49) {
-                table.compact(Cut.NO_FLOOR);
+                table.compact(Floors.NO_TIME);
             }
             nodes.forEach(node -> node.catalogLag = random.nextInt(2));
             if (round % 20 == 19) {
@@ -106,7 +107,7 @@ class RollupScanTest extends ScanFixture {
                 IntStream.range(0, PARTITIONS).forEach(table::startEpoch);
             }
             IDS.forEach(table::seal);
-            table.compact(Cut.NO_FLOOR);
+            table.compact(Floors.NO_TIME);
             Scans.Result result = scan(new ScanRequest(table.cut(), null, SCHEMA.columns(), List.of(), fragment));
             counts.add(Results.rowsOf(result.drain()).stream()
                     .mapToLong(row -> (Long) row.getFirst())

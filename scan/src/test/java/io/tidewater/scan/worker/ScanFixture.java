@@ -101,7 +101,11 @@ abstract class ScanFixture {
                 int time = batch.batch().indexOf(TIME.fieldId());
                 if (time >= 0
                         && !batch.batch().column(time).isNull(row)
-                        && batch.batch().column(time).longAt(row) < cut.retentionFloorMicros()) {
+                        && cut.floors()
+                                .removes(
+                                        batch.partition(),
+                                        batch.firstPosition() + row,
+                                        batch.batch().column(time).longAt(row))) {
                     continue;
                 }
                 List<Object> values = new ArrayList<>(List.of(batch.partition(), batch.firstPosition() + row));

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.columns.parquet.SampleRows;
-import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
@@ -96,7 +96,7 @@ class ScanRecoveryTest {
         write(10, 10);
         table.seal("n2");
         String secondSealed = table.version(0).files().getLast().key();
-        table.compact(Cut.NO_FLOOR);
+        table.compact(Floors.NO_TIME);
         collectOnceReplaced(
                 Set.of(secondSealed, table.version(0).files().getFirst().key()));
         assertEveryRowOnce(scan());
@@ -109,7 +109,7 @@ class ScanRecoveryTest {
             node.cache.collected = keys;
             node.cache.beforeOpen = () -> {
                 if (!merged.getAndSet(true)) {
-                    table.compact(Cut.NO_FLOOR);
+                    table.compact(Floors.NO_TIME);
                 }
             };
         });
@@ -122,7 +122,7 @@ class ScanRecoveryTest {
         assertEveryRowOnce(scan());
         write(10, 10);
         table.seal("n1");
-        table.compact(Cut.NO_FLOOR);
+        table.compact(Floors.NO_TIME);
         write(10, 10);
         nodes.forEach(node -> {
             node.cache.storeDown = true;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidewater.columns.parquet.SampleRows;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
@@ -44,7 +45,7 @@ class ScanServiceTest extends ScanFixture {
             table.startEpoch(random.nextInt(PARTITIONS));
             cuts.add(table.cut());
             if (step % 25 == 24) {
-                table.compact(Cut.NO_FLOOR);
+                table.compact(Floors.NO_TIME);
             }
             nodes.forEach(node -> node.catalogLag = random.nextInt(3));
             if (step % 4 == 3) {
@@ -205,6 +206,27 @@ class ScanServiceTest extends ScanFixture {
     }
 
     @Test
+    void eachFloorLeavesOutOnlyTheRowsThatWereSealedWhenItWasSet() {
+        for (long days : List.of(2, 1)) {
+            write(30, 30);
+            table.seal("n0");
+            table.setFloor(days * DAY_MICROS);
+        }
+        write(30, 30);
+        table.seal("n1");
+        write(30, 30);
+        Cut cut = table.cut();
+        for (int round = 0; round < 2; round++) {
+            assertExact(cut);
+            assertThat(sorted(scan(new ScanRequest(cut, null, COLUMNS, List.of(), null))))
+                    .isEqualTo(expected(cut, null));
+            table.compact(Floors.NO_TIME);
+        }
+        table.setFloor(DAY_MICROS);
+        assertThat(failureOf(scan(all(cut, "FROM r"))).code()).isEqualTo(ErrorCode.CUT_EXPIRED);
+    }
+
+    @Test
     void anOldCutKeepsItsRowsAfterColumnsAreDroppedAndWidened() {
         write(30, 30);
         Cut old = table.cut();
@@ -216,7 +238,7 @@ class ScanServiceTest extends ScanFixture {
                         .addRow(1L, Instant.EPOCH, Long.MAX_VALUE)
                         .build());
         table.seal("n0");
-        table.compact(Cut.NO_FLOOR);
+        table.compact(Floors.NO_TIME);
         assertExact(old);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.spi.lake;
 
+import io.tidewater.core.Floors;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
@@ -25,9 +26,9 @@ public interface ParquetFiles {
      * row groups may overlap a little.
      *
      * @param splitByDay whether each output file holds one day of the time column
-     * @param dropBeforeMicros rows whose time is below this are left out; {@code Cut.NO_FLOOR} keeps all
+     * @param floors the rows that these remove are left out
      */
-    record Merge(boolean splitByDay, long targetFileBytes, long dropBeforeMicros) {}
+    record Merge(boolean splitByDay, long targetFileBytes, Floors floors) {}
 
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);

@@ -1,6 +1,7 @@
 package io.tidewater.spi.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ public interface TableVersion extends AutoCloseable {
     /** By partition, the position up to which the files hold every row, and beyond which they hold none. */
     long[] boundary();
 
-    /** Rows whose time is below this may have been removed. {@code Cut.NO_FLOOR} if none has. */
-    long retentionFloorMicros();
+    /** What retention has removed. The files may still hold some of it. */
+    Floors floors();
 
     /**
      * The files that may hold wanted rows, each once. It blocks on the store for manifests that are not cached, and

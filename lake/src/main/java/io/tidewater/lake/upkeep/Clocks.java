@@ -1,0 +1,50 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.node.Peers;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the wall clocks of several nodes, so that no single one can make rows expire. */
+public final class Clocks {
+    private static final int MAX_ASKED = 5;
+    private static final long TIMEOUT_MILLIS = 2_000;
+
+    record Reading(long millis) {}
+
+    private static final Method<Empty, Reading> READ =
+            Method.of(330, "lake.clock", Method.Lane.CONTROL, Empty.class, Reading.class);
+
+    private Clocks() {}
+
+    public static void serve(Peers peers) {
+        peers.serve(READ, (_, _) -> CompletableFuture.completedFuture(new Reading(System.currentTimeMillis())));
+    }
+
+    /** A time that a majority of the members have reached, or of five of them. It blocks. */
+    static long agreedMillis(Peers peers, Cluster cluster) {
+        List<CompletableFuture<Optional<Long>>> asked = cluster.state().members().values().stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .sorted(Comparator.comparing(Member::state).thenComparing(Member::id))
+                .limit(MAX_ASKED)
+                .map(member -> peers.call(member.id(), READ, Empty.VALUE, TIMEOUT_MILLIS)
+                        .handle((reading, _) -> Optional.ofNullable(reading).map(Reading::millis)))
+                .toList();
+        List<Long> answers =
+                asked.stream().flatMap(answer -> answer.join().stream()).toList();
+        if (answers.size() <= asked.size() / 2) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "Retention needs the clocks of a majority, and only %d of %d nodes answer"
+                            .formatted(answers.size(), asked.size()));
+        }
+        return Retention.agreedMillis(answers, asked.size());
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.lake.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidewater.core.Floors;
+import io.tidewater.lake.commit.Change;
+import io.tidewater.lake.testing.FaultyStore;
+import io.tidewater.lake.testing.LoneTable;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.lake.upkeep.RetentionSimulation.Bug;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RetentionTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 40);
+
+    @Test
+    void changesOfRetentionAndJumpsOfClocksRemoveNoRowBeforeItsAge() {
+        LongStream.range(0, SEEDS)
+                .forEach(seed -> assertThatCode(new RetentionSimulation(seed, Bug.NONE)::run)
+                        .as("seed %d", seed)
+                        .doesNotThrowAnyException());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FLOOR_WITHOUT_END, no row goes before its age",
+        "ONE_CLOCK, no row goes before its age",
+        "FLOOR_OUTLIVES_ITS_RETENTION, no floor is set without retention"
+    })
+    void aPlantedBugIsCaught(Bug bug, String rule) {
+        assertThat(LongStream.range(0, SEEDS)
+                        .anyMatch(seed -> String.valueOf(catchThrowable(new RetentionSimulation(seed, bug)::run))
+                                .contains(rule)))
+                .isTrue();
+    }
+
+    @Test
+    void aFullListTakesAFloorOnlyInPlaceOfAnother() {
+        try (LoneTable table = new LoneTable(Tables.readings(1, 1_000), new FaultyStore())) {
+            for (int count = 0; count <= Floors.MAX_COUNT; count++) {
+                table.append(Tables.file(1, 0, 1, 0, 0));
+                table.commit(new Change.SetFloor(
+                        Tables.DAY - count,
+                        table.root().boundary(),
+                        table.root().version(),
+                        1_000));
+            }
+            assertThat(table.root().floors()).hasSize(Floors.MAX_COUNT);
+            assertThat(Retention.targetMicros(table.root(), 5_000)).isEqualTo(Floors.NO_TIME);
+            long target = Retention.targetMicros(table.root(), 2 * Tables.DAY / 1_000);
+            table.commit(new Retention(table.root(), Tables.TIME, target).newFloor());
+            assertThat(table.root().removed())
+                    .isEqualTo(Floors.of(target, table.root().boundary()));
+        }
+    }
+
+    @Test
+    void aSourceOfOldRowsCausesFewFloorsInADay() {
+        FloorPace pace = new FloorPace();
+        int floors = 0;
+        for (long nowMillis = 0; nowMillis < 86_400_000; nowMillis += 250) {
+            if (pace.allows(7, nowMillis)) {
+                pace.noteSet(7, nowMillis);
+                floors++;
+            }
+        }
+        assertThat(floors).isEqualTo(19);
+        assertThat(pace.allows(8, 86_400_000)).isTrue();
+    }
+}
