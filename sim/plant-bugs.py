@@ -52,6 +52,21 @@ CONTROLLER_BUGS = {
     "activates-on-an-old-report": ("Controller", "assignment.epoch() == epochs.epoch() &&", ""),
     "started-epochs-go-unreported": ("NodeView", "group(started)", "List.of()"),
 }
+LEASE_BUGS = {
+    "change-ignores-silent-members": ("Roster", "anyMatch(Contact::isDown)", "anyMatch(_ -> false)"),
+    "wait-allows-no-drift": ("Leases", "DefinitionsLease.WAIT_OUT_MILLIS", "DefinitionsLease.MILLIS - 100"),
+    "new-leader-does-not-wait": ("Leases", "if (state.ledger().unsettledVersion() != 0)", "if (false)"),
+    "revocation-does-not-wait": ("Leases", "!draft.credentials().equals(draft.base().credentials()) ||", ""),
+    "name-passes-too-early": ("Requests", "&& Leases.isUnsettled(draft)", "&& false"),
+    "lease-without-quorum": (
+        "Contact",
+        "return grant;",
+        "return grant == null || report == null ? grant"
+        " : new ControlProtocol.Grant(report.askedAtMillis(), grant.incarnation(), grant.version());",
+    ),
+    "lease-on-an-older-state": ("Lease", "&& early.version() <= served.version()", ""),
+    "store-renews-old-keys": ("RecordCheck", "&& record.credentials().equals(state.credentials())", ""),
+}
 COMMITTER_BUGS = {
     "commits-overlaps": (
         "CommitPlan",
@@ -78,11 +93,13 @@ PLANNER_BUGS = {
 # The log's own simulation is quicker, and its controller more hostile than the real one.
 LOG_SIMULATION = "io.tidewater.log.sim.Simulation"
 CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
+LEASE_SIMULATION = "io.tidewater.control.leader.LeaseSimulation"
 BUGS = {
     name: (module, simulation, *bug)
     for module, simulation, bugs in [
         ("log", LOG_SIMULATION, LOG_BUGS),
         ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
+        ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
     ]

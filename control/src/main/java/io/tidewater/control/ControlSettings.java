@@ -16,7 +16,7 @@ final class ControlSettings {
             ControlSettings::parseVoters);
     static final Setting<Long> FAILURE_TIMEOUT = Setting.millis(
             "cluster.failure_timeout",
-            "1s",
+            Timing.DEFAULT_FAILURE_TIMEOUT_MILLIS / 1_000 + "s",
             "How long a node may leave the controller unanswered before its leaderships move. A node whose process has"
                     + " died is found out sooner, and one that has been answering late gets up to eight times as long.");
     static final Setting<Long> REPLACE_AFTER = Setting.millis(

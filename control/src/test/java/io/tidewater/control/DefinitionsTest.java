@@ -45,6 +45,23 @@ class DefinitionsTest extends ClusterFixture {
     }
 
     @Test
+    void aDropWaitsForAMemberThatIsDownUntilItIsBack() {
+        startWithTable();
+        String away = nodes.votersOtherThan(nodes.leader()).getFirst();
+        Cluster cluster = nodes.cluster(nodes.leader());
+        nodes.kill(away);
+
+        CompletableFuture<Void> dropping = cluster.dropTable(READINGS.id(), soon());
+        long version = nodes.awaitState("it is dropped", state -> state.tables().isEmpty())
+                .version();
+        assertFails(cluster.whenSettled(version, Deadline.afterMillis(100)), ErrorCode.UNAVAILABLE, "is made");
+        assertThat(dropping).isNotDone();
+
+        nodes.start(away);
+        get(dropping);
+    }
+
+    @Test
     void ofRacingNamesakesExactlyOneIsCreated() {
         startWithTable();
         List<CompletableFuture<Boolean>> attempts = IntStream.range(0, 9)

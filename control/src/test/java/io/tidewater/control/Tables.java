@@ -38,6 +38,20 @@ public final class Tables {
                 List.of());
     }
 
+    public static TableDefinition renamed(TableDefinition table, String name) {
+        return new TableDefinition(
+                table.id(),
+                name,
+                table.revision() + 1,
+                table.partitionCount(),
+                table.schemas(),
+                0,
+                0,
+                0,
+                table.views(),
+                List.of());
+    }
+
     /** What a healthy log reports: the epochs of one run that wait to become active. */
     public static Map<PartitionId, Integer> awaitingActivation(ClusterState state, long runId) {
         Map<PartitionId, Integer> epochs = new HashMap<>();

@@ -18,11 +18,6 @@ interface Interposer {
         return real;
     }
 
-    /** The clock by which a node notices that it has stood still. */
-    default long nanosForPauses() {
-        return System.nanoTime();
-    }
-
     /** Scans, views and indexes read this one. */
     default HotTier hotTierForQueries(HotTier real) {
         return real;

@@ -8,7 +8,6 @@ import io.tidewater.core.wire.Network;
 import io.tidewater.cuts.StageSources;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.LeaderRouter;
-import io.tidewater.cuts.route.Pauses;
 import io.tidewater.cuts.route.Tables;
 import io.tidewater.lake.LakePart;
 import io.tidewater.log.LogPart;
@@ -161,12 +160,9 @@ public final class Node implements AutoCloseable {
                 0,
                 Impairment.PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
-        Cluster lookUps = interposer.clusterForTables(cluster);
-        Pauses pauses = new Pauses(lookUps, interposer::nanosForPauses);
-        timer.scheduleWithFixedDelay(pauses::tick, 0, Pauses.TICK_MILLIS, TimeUnit.MILLISECONDS);
         KeyRing keys = new KeyRing(control);
-        gatekeeper.consult(keys, pauses::isCatchingUp);
-        Tables tables = new Tables(lookUps, pauses);
+        gatekeeper.consult(keys);
+        Tables tables = new Tables(interposer.clusterForTables(cluster));
         LeaderRouter router = new LeaderRouter(cluster, timer);
         StageSources sources = new StageSources(
                 interposer.logsForStages(log.logs()),
@@ -180,8 +176,7 @@ public final class Node implements AutoCloseable {
         WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
         laterWrites.complete(writes);
 
-        Services services = new Services(
-                cluster, tables, writes, stages, pauses.before(query.sql()), own(new Workers(own.cores())));
+        Services services = new Services(cluster, tables, writes, stages, query.sql(), own(new Workers(own.cores())));
         new NativeEndpoints(services, reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, routes);

@@ -179,6 +179,27 @@ class PostgresJdbcTest {
     }
 
     @Test
+    void withinABlockANameNeverPassesToAnotherTableOrView() throws SQLException {
+        run("CREATE TABLE blue (n INTEGER); CREATE TABLE green (n INTEGER); INSERT INTO blue VALUES (1)");
+        run("CREATE MATERIALIZED VIEW tally AS SELECT n, count(*) AS c FROM blue GROUP BY 1");
+        connection.setAutoCommit(false);
+        assertThat(run("SELECT n FROM blue")).containsExactly("1");
+        run(
+                other,
+                "ALTER TABLE blue RENAME TO retired; ALTER TABLE green RENAME TO blue; DROP MATERIALIZED VIEW tally");
+        run(other, "CREATE MATERIALIZED VIEW tally AS SELECT n, count(*) AS c FROM blue GROUP BY 1");
+
+        var savepoint = connection.setSavepoint();
+        for (String sql : List.of("SELECT n FROM blue", "SELECT c FROM tally", "INSERT INTO blue VALUES (2)")) {
+            assertThat(stateOf(() -> run(sql))).as(sql).isEqualTo("40001");
+            connection.rollback(savepoint);
+        }
+        assertThat(run("SELECT n FROM retired")).containsExactly("1");
+        connection.commit();
+        assertThat(run("SELECT n FROM blue")).isEmpty();
+    }
+
+    @Test
     void aBlockReadsEveryTableAtTheCutOfItsFirstRead() throws SQLException {
         run("CREATE TABLE early (n INTEGER); CREATE TABLE later (n INTEGER)");
         run("CREATE MATERIALIZED VIEW later_count AS SELECT n, count(*) AS c FROM later GROUP BY 1");

@@ -1,5 +1,6 @@
 package io.tidewater.control.raft;
 
+import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
@@ -247,7 +248,7 @@ final class RaftMember implements AutoCloseable {
 
         // These only catch a leader whose process answers while its Raft does not. LeaderWatch finds the others sooner.
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(1_500));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(2_000));
+        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(Timing.ELECTION_MILLIS));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(100));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(350));
         RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));

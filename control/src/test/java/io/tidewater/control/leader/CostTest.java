@@ -139,7 +139,7 @@ class CostTest {
                     "%,5d nodes %-10s %,7d ms %,4d changes %,8d messages %,12d bytes %,5d ms of CPU; news for each node %,7d bytes; at most %d peers and %,d bytes served so far%n",
                     size,
                     phase,
-                    cluster.nowMillis - last[0],
+                    cluster.nowMillis() - last[0],
                     changes(),
                     messages(),
                     cluster.bytes - last[3],
@@ -158,7 +158,7 @@ class CostTest {
                     .mapToLong(node -> node.receivedBytes)
                     .sum();
             return new long[] {
-                cluster.nowMillis, cluster.changes(), cluster.messages, cluster.bytes, news, cluster.busyMillis()
+                cluster.nowMillis(), cluster.changes(), cluster.messages, cluster.bytes, news, cluster.busyMillis()
             };
         }
     }

@@ -16,11 +16,9 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -92,21 +90,15 @@ final class Simulation {
         }
     }
 
-    private record Event(long atMillis, long sequence, Runnable action) {}
-
     final Random random;
     final Map<String, Node> nodes = new TreeMap<>();
-
-    long nowMillis;
     /** To and from the controller's leader. */
     long messages;
 
     long bytes;
 
-    private final PriorityQueue<Event> events =
-            new PriorityQueue<>(Comparator.comparingLong(Event::atMillis).thenComparingLong(Event::sequence));
+    private final Events events = new Events();
     private final SimulatedController controller;
-    private long sequence;
 
     Simulation(long seed, int nodeCount, int zoneCount) {
         random = new Random(seed);
@@ -115,7 +107,7 @@ final class Simulation {
             start("n" + i, zoneCount == 0 ? "" : "z" + i % zoneCount);
         }
         elect(0);
-        every(Controller.TICK_MILLIS, () -> {
+        events.every(Controller.TICK_MILLIS, () -> {
             controller.handle(_ -> {});
             return true;
         });
@@ -129,14 +121,14 @@ final class Simulation {
     void start(String id, String zone) {
         Node node = new Node(id, zone);
         nodes.put(id, node);
-        every(random.nextLong(200, 600), () -> {
+        events.every(random.nextLong(200, 600), () -> {
             if (node.condition == Condition.RUNNING) {
                 if (node.link.mustRegister()) {
                     register(node.member);
                 } else {
                     node.work();
                     node.cutFrom.forEach(peer -> {
-                        if (node.link.suspect(peer, nowMillis)) {
+                        if (node.link.suspect(peer, events.nowMillis())) {
                             node.nudge();
                         }
                     });
@@ -165,6 +157,14 @@ final class Simulation {
         return controller.state();
     }
 
+    long nowMillis() {
+        return events.nowMillis();
+    }
+
+    long proposals() {
+        return controller.proposals();
+    }
+
     long busyMillis() {
         return controller.busyMillis();
     }
@@ -188,38 +188,32 @@ final class Simulation {
     }
 
     void run(long millis) {
-        long endMillis = nowMillis + millis;
-        while (events.peek().atMillis() <= endMillis) {
-            Event event = events.poll();
-            nowMillis = event.atMillis();
-            event.action().run();
-        }
-        nowMillis = endMillis;
+        events.run(millis);
     }
 
     /** Returns how long that took. */
     long runUntil(String what, long limitMillis, BooleanSupplier condition) {
-        long startMillis = nowMillis;
+        long startMillis = events.nowMillis();
         while (!condition.getAsBoolean()) {
-            assertThat(nowMillis - startMillis)
+            assertThat(events.nowMillis() - startMillis)
                     .as("simulated time until " + what)
                     .isLessThan(limitMillis);
             run(10);
         }
-        return nowMillis - startMillis;
+        return events.nowMillis() - startMillis;
     }
 
     /** Runs until nothing has changed for longer than any timer. Returns the time to the last change. */
     long settle() {
-        long startMillis = nowMillis;
-        long changedAtMillis = nowMillis;
-        while (nowMillis - changedAtMillis < 5_000) {
-            assertThat(nowMillis - startMillis)
+        long startMillis = events.nowMillis();
+        long changedAtMillis = events.nowMillis();
+        while (events.nowMillis() - changedAtMillis < 5_000) {
+            assertThat(events.nowMillis() - startMillis)
                     .as("simulated time until changes stop")
                     .isLessThan(300_000);
             long version = state().version();
             run(100);
-            changedAtMillis = state().version() == version ? changedAtMillis : nowMillis;
+            changedAtMillis = state().version() == version ? changedAtMillis : events.nowMillis();
         }
         return changedAtMillis - startMillis;
     }
@@ -249,22 +243,22 @@ final class Simulation {
     private final class Network implements SimulatedController.Surroundings {
         @Override
         public long nowMillis() {
-            return nowMillis;
+            return events.nowMillis();
         }
 
         @Override
         public void after(long millis, Runnable action) {
-            Simulation.this.after(millis, action);
+            events.after(millis, action);
         }
 
         @Override
         public void sync(Member member, ControlProtocol.Sync sync, SimulatedController.Leader sender) {
             messages++;
-            after(random.nextLong(1, 3), () -> {
+            events.after(random.nextLong(1, 3), () -> {
                 Node node = nodes.get(member.id());
                 if (node.condition != Condition.RUNNING) {
                     boolean refused = node.condition == Condition.KILLED;
-                    after(
+                    events.after(
                             refused ? 1 : TIMING.failureTimeoutMillis(),
                             () -> sender.handle(leader -> leader.failed(member, refused)));
                     return;
@@ -275,7 +269,7 @@ final class Simulation {
                     takeAndAnswer(node, sync, sync.changes(), member, sender);
                     return;
                 }
-                after(FETCH_MILLIS, () -> {
+                events.after(FETCH_MILLIS, () -> {
                     Node source = nodes.get(sync.source().nodeId());
                     List<byte[]> news = node.reaches(source.member.id())
                             ? source.feed.since(node.link.state().version())
@@ -296,19 +290,21 @@ final class Simulation {
                 node.link.setState(node.feed.take(controller.decode(encoded), encoded));
             }
             if (!news.isEmpty()) {
-                after(10, () -> {
+                events.after(10, () -> {
                     if (node.condition == Condition.RUNNING && node.link.isRegistered()) {
                         node.work();
                     }
                 });
             }
             node.link.renew(sync.runId(), sync.grant());
-            Report report = node.link.report(nowMillis);
+            Report report = node.link.report(events.nowMillis());
             node.receivedBytes += sizeOf(news);
             bytes += Records.toBytes(report).length;
             messages++;
             long delayMillis = node.maxDelayMillis == 0 ? 0 : random.nextLong(node.maxDelayMillis);
-            after(delayMillis + random.nextLong(1, 3), () -> sender.handle(leader -> leader.answered(member, report)));
+            events.after(
+                    delayMillis + random.nextLong(1, 3),
+                    () -> sender.handle(leader -> leader.answered(member, report)));
         }
 
         private static long sizeOf(List<byte[]> news) {
@@ -317,18 +313,6 @@ final class Simulation {
     }
 
     private void toLeader(Consumer<Controller> event) {
-        after(random.nextLong(1, 3), () -> controller.handle(event));
-    }
-
-    private void every(long millis, BooleanSupplier repeat) {
-        after(millis, () -> {
-            if (repeat.getAsBoolean()) {
-                every(millis, repeat);
-            }
-        });
-    }
-
-    private void after(long millis, Runnable action) {
-        events.add(new Event(nowMillis + millis, sequence++, action));
+        events.after(random.nextLong(1, 3), () -> controller.handle(event));
     }
 }

@@ -13,20 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Looks tables up in this node's picture of the cluster, and asks the controller before it calls one unknown. */
 public final class Tables {
-    /** Without the controller's quorum, this node's picture is the best there is. */
-    static final long REFRESH_MILLIS = 1_000;
+    /** CREATE TABLE does not wait for a node that is cut off, so only the controller can say that a table is not there. */
+    private static final long REFRESH_MILLIS = 1_000;
 
     private final Cluster cluster;
-    private final Pauses pauses;
 
-    public Tables(Cluster cluster, Pauses pauses) {
+    public Tables(Cluster cluster) {
         this.cluster = cluster;
-        this.pauses = pauses;
     }
 
     public CompletableFuture<TablePlacement> byName(String name, Deadline deadline) {
-        return pauses.caughtUp()
-                .thenCompose(_ -> find(state -> state.findTable(name), "There is no table named " + name, deadline));
+        return find(state -> state.findTable(name), "There is no table named " + name, deadline);
     }
 
     public CompletableFuture<TablePlacement> byId(long tableId, Deadline deadline) {

@@ -16,8 +16,6 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,30 +40,6 @@ class TablesTest {
                 .isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
-    @Test
-    void afterAPauseNamesWaitForTheControllerButNotForEver() {
-        AtomicLong nowNanos = new AtomicLong();
-        CompletableFuture<ClusterState> controller = new CompletableFuture<>();
-        Cluster cluster = clusterWith(controller);
-        Pauses pauses = new Pauses(cluster, nowNanos::get);
-        Tables tables = new Tables(cluster, pauses);
-        Deadline deadline = Deadline.afterMillis(60_000);
-        for (int tick = 0; tick < 10; tick++) {
-            nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(Pauses.TICK_MILLIS));
-            pauses.tick();
-        }
-        assertThat(tables.byName("t", deadline)).isCompleted();
-
-        nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
-        var beforeTheTick = tables.byName("t", deadline);
-        pauses.tick();
-        var found = List.of(beforeTheTick, tables.byName("t", deadline));
-        assertThat(found).noneMatch(CompletableFuture::isDone);
-
-        controller.completeExceptionally(CUT_OFF.exceptionNow());
-        found.forEach(table -> assertThat(table).isCompleted());
-    }
-
     private static Cluster clusterWith(CompletableFuture<ClusterState> controller) {
         InvocationHandler handler = (_, method, _) -> method.getName().equals("state") ? withSchemas(1) : controller;
         return (Cluster)
@@ -74,7 +48,7 @@ class TablesTest {
 
     private static int versionFound(int wanted, CompletableFuture<ClusterState> controller) {
         Cluster cluster = clusterWith(controller);
-        return new Tables(cluster, new Pauses(cluster, () -> 0))
+        return new Tables(cluster)
                 .withSchema(1, wanted, Deadline.afterMillis(60_000))
                 .join()
                 .definition()

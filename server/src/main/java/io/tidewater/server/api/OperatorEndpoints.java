@@ -60,26 +60,28 @@ public final class OperatorEndpoints {
                         new Action(
                                 ControlPart.DISCARD_LOGS_RISK, true, (_, deadline) -> control.discardLogs(deadline))));
         routes.addOpen("/health", (exchange, _) -> health(exchange));
-        routes.add(
+        routes.addForOperators(
                 "GET",
                 "/metrics",
                 (exchange, _) -> exchange.send(
                         200,
                         PrometheusText.CONTENT_TYPE,
                         PrometheusText.of(metrics).getBytes(UTF_8)));
-        routes.add("POST", "/v1/cluster/*", this::act);
+        routes.addForOperators("POST", "/v1/cluster/*", this::act);
     }
 
-    /** A node that has registered serves its partitions even while the controller has no quorum. */
+    /** A node serves while it holds its lease, which the store renews if the controller has no quorum. */
     private void health(Exchange exchange) {
         ControlPart.Description description = control.describe();
-        boolean serving = description.incarnation() > 0;
+        boolean serving = description.leaseTrouble() == null;
+        boolean starting = description.incarnation() == 0;
+        String waitingFor = serving || starting ? description.waitingFor() : description.leaseTrouble();
         ObjectNode body = Json.object()
-                .put("status", serving ? "serving" : "starting")
+                .put("status", serving ? "serving" : starting ? "starting" : "waiting")
                 .put("node", self.id())
                 .put("native", self.nativeAddress())
                 .put("controller", description.leader())
-                .put("waiting_for", description.waitingFor())
+                .put("waiting_for", waitingFor)
                 .put("voting_waits_for", description.votingTrouble());
         Json.send(exchange, serving ? 200 : 503, body);
     }

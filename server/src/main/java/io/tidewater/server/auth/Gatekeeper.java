@@ -9,16 +9,18 @@ import io.tidewater.peers.SocketPeers;
 import io.tidewater.spi.sql.Access;
 import java.security.MessageDigest;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the secret that other nodes give and the keys that clients give. */
+/**
+ * Checks the secret that other nodes give and the keys that clients give. Every {@link Access} that a client gets here is
+ * valid only while the node holds its lease, so that one check covers all interfaces and connections that stay open.
+ */
 public final class Gatekeeper implements Keys {
     private final String clusterSecret;
     private final @Nullable KeyHashes adminKey;
+    private final Access everything = new Everything();
     private volatile @Nullable KeyRing ring;
-    private volatile BooleanSupplier isCatchingUp = () -> false;
 
     /** An empty secret or key lets everyone in, which a node allows only on loopback. */
     public Gatekeeper(String clusterSecret, String adminKey) {
@@ -26,13 +28,8 @@ public final class Gatekeeper implements Keys {
         this.adminKey = adminKey.isEmpty() ? null : KeyHashes.of(adminKey);
     }
 
-    /**
-     * The ports open before the controller starts, and until then only the admin key is known.
-     *
-     * @param isCatchingUp whether this node is just asking what it missed in a pause
-     */
-    public void consult(KeyRing keys, BooleanSupplier isCatchingUp) {
-        this.isCatchingUp = isCatchingUp;
+    /** The ports open before the controller starts, and until then only the admin key is known. */
+    public void consult(KeyRing keys) {
         ring = keys;
     }
 
@@ -44,7 +41,17 @@ public final class Gatekeeper implements Keys {
     @Override
     public boolean areKnown() {
         KeyRing keys = ring;
-        return keys != null && keys.clusterState().incarnation() != 0;
+        return keys != null && keys.cluster().holdsLease();
+    }
+
+    @Override
+    public Access everything() {
+        return everything;
+    }
+
+    /** Whether the settings gave this access, so that it does not depend on what the node has heard of keys. */
+    public boolean isFromSettings(Access access) {
+        return access instanceof Everything;
     }
 
     @Override
@@ -54,28 +61,26 @@ public final class Gatekeeper implements Keys {
 
     @Override
     public List<Verifier> verifiers() {
-        KeyRing keys = knownKeys();
+        KeyRing keys = startedRing();
         return Stream.concat(
-                        Stream.ofNullable(adminKey).map(admin -> admin.verifierFor(Access.ALL)),
+                        Stream.ofNullable(adminKey).map(admin -> admin.verifierFor(everything)),
                         keys.all().stream().map(key -> key.hashes().verifierFor(new KeyAccess(keys, key))))
                 .toList();
     }
 
     public Access admitClient(@Nullable String key) {
         if (adminKey == null || (key != null && adminKey.proves(key))) {
-            return Access.ALL;
+            return everything;
         }
         if (key == null) {
             throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This cluster needs an API key");
         }
-        KeyRing keys = knownKeys();
-        boolean mayBeNew = isCatchingUp.getAsBoolean();
+        KeyRing keys = startedRing();
+        // A client gives up on UNAUTHENTICATED, so a node that may not know the newest keys must not say that.
+        keys.cluster().requireLease();
         ApiKey found = keys.findByText(key);
         if (found == null) {
-            throw mayBeNew
-                    ? new TidewaterException(
-                            ErrorCode.UNAVAILABLE, "This node was paused, and may not know the newest keys")
-                    : new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
+            throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key is not valid");
         }
         return new KeyAccess(keys, found);
     }
@@ -91,11 +96,10 @@ public final class Gatekeeper implements Keys {
         return new SocketPeers.Caller(hello.nodeId(), Access.ALL);
     }
 
-    /** A client gives up on UNAUTHENTICATED, so a node that has not heard the keys yet must not say that. */
-    private KeyRing knownKeys() {
+    private KeyRing startedRing() {
         KeyRing keys = ring;
-        if (keys == null || !areKnown()) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node is starting, and knows only the admin key");
+        if (keys == null) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node is starting");
         }
         return keys;
     }
@@ -103,5 +107,17 @@ public final class Gatekeeper implements Keys {
     private boolean isClusterSecret(@Nullable String given) {
         return clusterSecret.isEmpty()
                 || (given != null && MessageDigest.isEqual(given.getBytes(UTF_8), clusterSecret.getBytes(UTF_8)));
+    }
+
+    private final class Everything implements Access {
+        @Override
+        public boolean allows(Right right, String table) {
+            return true;
+        }
+
+        @Override
+        public void requireValid() {
+            startedRing().cluster().requireLease();
+        }
     }
 }

@@ -24,7 +24,8 @@ final class KeyAccess implements Access {
     public boolean allows(Right right, String table) {
         return allows(
                 right,
-                ring.clusterState()
+                ring.cluster()
+                        .state()
                         .findTable(table)
                         .map(found -> found.definition().id())
                         .orElse(Grants.ALL_TABLES));
@@ -41,6 +42,7 @@ final class KeyAccess implements Access {
 
     @Override
     public void requireValid() {
+        ring.cluster().requireLease();
         if (ring.find(key.id()) == null) {
             throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key has been revoked");
         }

@@ -7,7 +7,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
-import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Cluster;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ public final class KeyRing {
         this.control = control;
     }
 
-    /** Returns once the key is in the store and the running nodes know it. */
+    /** Returns once the key is in the store and every node that serves clients knows it. */
     public Issued create(String principal, Grants grants, Deadline deadline) {
         if (!principal.matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}")) {
             throw new TidewaterException(
@@ -58,10 +58,13 @@ public final class KeyRing {
         return new Issued(key, text);
     }
 
+    /** Returns once no node accepts the key. */
     public void revoke(String id, Deadline deadline) {
-        control.cluster().refresh(deadline).join();
+        long version = cluster().refresh(deadline).join().version();
         ApiKey key = find(id);
         if (key == null) {
+            // An earlier call may have revoked it and given up waiting.
+            cluster().whenSettled(version, deadline).join();
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
@@ -88,8 +91,8 @@ public final class KeyRing {
         return key != null && key.hashes().proves(text) ? key : null;
     }
 
-    ClusterState clusterState() {
-        return control.cluster().state();
+    Cluster cluster() {
+        return control.cluster();
     }
 
     /** The controller shares an unchanged map between its states, so the usual cost is one comparison of references. */

@@ -36,7 +36,12 @@ public interface Keys {
     /** If not, everyone is let in with every right. */
     boolean required();
 
-    /** False while the node has not heard them from the controller. */
+    /** The access of everyone, where no key is required. */
+    default Access everything() {
+        return Access.ALL;
+    }
+
+    /** False while the node cannot prove that it knows the current ones. */
     default boolean areKnown() {
         return true;
     }

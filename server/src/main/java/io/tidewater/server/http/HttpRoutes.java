@@ -35,7 +35,13 @@ public final class HttpRoutes {
         void handle(Exchange exchange, List<String> names) throws IOException;
     }
 
-    private record Route(String method, List<String> pattern, boolean open, Handler handler) {
+    private enum Audience {
+        ANYONE,
+        OPERATORS,
+        CLIENTS
+    }
+
+    private record Route(String method, List<String> pattern, Audience audience, Handler handler) {
         boolean matches(List<String> path) {
             boolean matches = path.size() == pattern.size();
             for (int index = 0; matches && index < path.size(); index++) {
@@ -54,12 +60,17 @@ public final class HttpRoutes {
     }
 
     public void add(String method, String pattern, Handler handler) {
-        routes.add(new Route(method, segments(pattern), false, handler));
+        routes.add(new Route(method, segments(pattern), Audience.CLIENTS, handler));
+    }
+
+    /** Adds a call that the admin key can make without the node's lease, since it may be needed to mend the cluster. */
+    public void addForOperators(String method, String pattern, Handler handler) {
+        routes.add(new Route(method, segments(pattern), Audience.OPERATORS, handler));
     }
 
     /** Adds a page that needs no key. */
     public void addOpen(String pattern, Handler handler) {
-        routes.add(new Route("GET", segments(pattern), true, handler));
+        routes.add(new Route("GET", segments(pattern), Audience.ANYONE, handler));
     }
 
     /** Until this is called, an unknown path means that the node is still starting. */
@@ -81,7 +92,7 @@ public final class HttpRoutes {
         try {
             Doorway.requireTls(exchange.channel());
             List<String> path = exchange.path();
-            boolean open = routes.stream().anyMatch(route -> route.open() && route.matches(path));
+            boolean open = isFor(Audience.ANYONE, path);
             refuseOtherOrigins(exchange, open);
             if (!open) {
                 String header = Objects.requireNonNullElse(exchange.header(HttpHeaderNames.AUTHORIZATION), "");
@@ -114,7 +125,9 @@ public final class HttpRoutes {
     private void route(Exchange exchange) throws IOException {
         try {
             exchange.throwIfRefused();
-            exchange.access().requireValid();
+            if (!gatekeeper.isFromSettings(exchange.access()) || !isFor(Audience.OPERATORS, exchange.path())) {
+                exchange.access().requireValid();
+            }
         } catch (TidewaterException e) {
             throw e.problem().withOutcome(Outcome.NOT_WRITTEN).toException();
         }
@@ -146,6 +159,10 @@ public final class HttpRoutes {
                                 .filter(index -> found.pattern().get(index).equals("*"))
                                 .mapToObj(path::get)
                                 .toList());
+    }
+
+    private boolean isFor(Audience audience, List<String> path) {
+        return routes.stream().anyMatch(route -> route.audience() == audience && route.matches(path));
     }
 
     /**

@@ -52,7 +52,7 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
         given.forEach((name, value) -> settings.put(name.toLowerCase(Locale.ROOT), value));
         startup.end();
         declineExtensions(version, settings, out);
-        Supplier<Access> access = keys.required() ? authenticate(keys, in, out) : () -> Access.ALL;
+        Supplier<Access> access = keys.required() ? authenticate(keys, in, out) : keys::everything;
         out.send('R', body -> body.writeInt(AUTHENTICATION_OK));
 
         // A client that names no database asks for the one that is called like its user.
@@ -96,7 +96,7 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
 
     private static Supplier<Access> authenticate(Keys keys, MessageReader in, MessageWriter out) throws IOException {
         if (!keys.areKnown()) {
-            throw SqlState.CANNOT_CONNECT_NOW.error("This node is starting");
+            throw SqlState.CANNOT_CONNECT_NOW.error("This node is starting, or cannot prove that its keys are current");
         }
         out.send(
                 'R',

@@ -14,8 +14,8 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.Optional;
 
 /**
- * A write on its way to the leader. DDL does not wait for a node that is cut off, so the write says under which definition its
- * names were looked up.
+ * A write on its way to the leader. DDL does not wait for rows that are on their way or held in a block, so the write says
+ * under which definition its names were looked up.
  */
 record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request) {
     static final Codec<ForwardedWrite> CODEC = Codecs.of(

@@ -80,10 +80,10 @@ public final class WriteGateway implements RowWriter {
         this.router = router;
         this.stages = stages;
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
-        node.peers()
-                .serve(
-                        FORWARD_STATUS,
-                        (request, _) -> logs.status(request).thenCompose(status -> withLevel(status, request)));
+        node.peers().serve(FORWARD_STATUS, (request, _) -> {
+            requireLeaseAsLeader();
+            return logs.status(request).thenCompose(status -> withLevel(status, request));
+        });
         node.peers().serve(FORWARD_RECALL, (request, _) -> logs.recall(request));
     }
 
@@ -168,9 +168,22 @@ public final class WriteGateway implements RowWriter {
     }
 
     private CompletableFuture<WriteAck> appendForwarded(ForwardedWrite write) {
+        requireLeaseAsLeader();
         return write.refusalUnder(cluster.state())
                 .map(refusal -> CompletableFuture.<WriteAck>failedFuture(refusal.toException()))
                 .orElseGet(() -> logs.append(write.request()));
+    }
+
+    /** There is no retry hint, so the forwarding node tries again by itself, here or at the next leader. */
+    private void requireLeaseAsLeader() {
+        if (!cluster.holdsLease()) {
+            throw Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "Node %s leads the partition, but cannot prove that its tables are current"
+                                    .formatted(node.nodeId()))
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
     }
 
     /** An earlier leader may have reported a batch as durable before this node heard so. Then the store knows. */
@@ -226,8 +239,10 @@ public final class WriteGateway implements RowWriter {
                 });
     }
 
-    private static void verify(TableDefinition table, WriteRequest request, Access access) {
+    /** Rows can have waited long since their request was let in, as in a COPY, so the lease is checked again. */
+    private void verify(TableDefinition table, WriteRequest request, Access access) {
         try {
+            cluster.requireLease();
             access.require(Access.Right.WRITE, table);
             verifyProducer(request.producer(), request.sequence(), request.generation());
             boolean routed = request.hasProducer()

@@ -35,7 +35,7 @@ public interface Access {
         }
     }
 
-    /** Fails with UNAUTHENTICATED once the caller's key is revoked. */
+    /** Fails with UNAUTHENTICATED once the caller's key is revoked, and with UNAVAILABLE while the node has no lease. */
     default void requireValid() {}
 
     /** Whose producers the caller's are. See {@code ProducerNames}. */

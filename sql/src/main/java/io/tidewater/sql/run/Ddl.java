@@ -49,6 +49,8 @@ final class Ddl {
             long version = names.refresh(query.deadline()).version();
             try {
                 apply(command, query);
+                // A statement that finds nothing left to do may be the retry of one that gave up waiting.
+                query.await(cluster.whenSettled(version, query.deadline()));
                 return;
             } catch (TidewaterException e) {
                 // The statement is judged again against whatever overtook it, which may make it a no-op or an error.

@@ -138,6 +138,7 @@ final class Selects {
 
         private void prepare() {
             admission.admit(query, isLong());
+            query.access().requireValid();
             snapshot.renewIfOld();
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());

@@ -168,7 +168,7 @@ final class Backend {
         List<Token> at = session.variables().at();
         boolean atBlocksCut = block != null && at.isEmpty();
         if (block != null && atBlocksCut) {
-            at = List.of(cutFor(block, tablesNamedIn(text), deadline));
+            at = List.of(cutFor(block, namesIn(text), deadline));
         } else if (at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }
@@ -201,7 +201,8 @@ final class Backend {
         return result;
     }
 
-    private Token cutFor(Block block, List<TableDefinition> named, Deadline deadline) {
+    private Token cutFor(Block block, Set<String> names, Deadline deadline) {
+        List<TableDefinition> named = tablesWith(names);
         block.requireReadable(named, session.variables());
         if (!block.hasCut() && !named.isEmpty()) {
             awaitOwnWrites(_ -> true, deadline);
@@ -213,6 +214,7 @@ final class Backend {
                     deadline,
                     waiter(deadline));
         }
+        block.requireSameMeanings(named, names::contains);
         return block.cutOf(named);
     }
 
@@ -220,7 +222,7 @@ final class Backend {
         if (ownWrites.size() > 0) {
             boolean all = ownWrites.size() > MAX_PENDING_WRITES;
             Set<Long> read =
-                    tablesNamedIn(sql).stream().map(TableDefinition::id).collect(Collectors.toSet());
+                    tablesWith(namesIn(sql)).stream().map(TableDefinition::id).collect(Collectors.toSet());
             awaitOwnWrites(tableId -> all || read.contains(tableId), deadline);
         }
     }
@@ -242,14 +244,17 @@ final class Backend {
         };
     }
 
-    /** At least the tables that the statement reads: those whose name, or a view's, stands after its first FROM. */
-    private List<TableDefinition> tablesNamedIn(String sql) {
-        Set<String> names = Lexer.all(sql).stream()
+    /** In lower case, at least the names that the statement reads: all that stand after its first FROM. */
+    private static Set<String> namesIn(String sql) {
+        return Lexer.all(sql).stream()
                 .dropWhile(lexeme ->
                         !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
                 .filter(lexeme -> lexeme.isName() || lexeme.kind() == Lexeme.Kind.STRING)
                 .map(lexeme -> lexeme.value().toLowerCase(Locale.ROOT))
                 .collect(Collectors.toSet());
+    }
+
+    private List<TableDefinition> tablesWith(Set<String> names) {
         return readableTables().stream()
                 .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
                         || table.views().stream()

@@ -12,12 +12,14 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction block. It reads every table at the cut that its first read chose, and holds its writes until it commits. */
@@ -36,6 +38,10 @@ final class Block {
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
+
+    /** By name in lower case, the ID of the table or view that had it when the cut was chosen. */
+    private Map<String, Long> meanings = Map.of();
+
     private boolean hasCut;
     private @Nullable HeldRows held;
 
@@ -71,7 +77,28 @@ final class Block {
                 cuts.put(tableId, choice.resultNow().cut());
             }
         });
+        meanings = meaningsIn(all);
         hasCut = true;
+    }
+
+    /** Fails if a name that these tables or their views have now, and that is {@code used}, had another meaning at the cut. */
+    void requireSameMeanings(List<TableDefinition> tables, Predicate<String> used) {
+        meaningsIn(tables).forEach((name, id) -> {
+            if (used.test(name) && !meanings.getOrDefault(name, id).equals(id)) {
+                throw SqlState.SERIALIZATION_FAILURE.error(
+                        "The name %s has passed to another table or view since this block's first read; start a new block"
+                                .formatted(name));
+            }
+        });
+    }
+
+    private static Map<String, Long> meaningsIn(List<TableDefinition> tables) {
+        Map<String, Long> ids = new HashMap<>();
+        for (TableDefinition table : tables) {
+            ids.put(table.name().toLowerCase(Locale.ROOT), table.id());
+            table.views().forEach(view -> ids.put(view.name().toLowerCase(Locale.ROOT), view.id()));
+        }
+        return ids;
     }
 
     /** The block's cut of those of these tables that it has. */
@@ -95,6 +122,7 @@ final class Block {
 
     void hold(TableDefinition table, ColumnBatch batch, Variables modes, Allowance memory) {
         requireSerial(modes, hasCut);
+        requireSameMeanings(List.of(table), table.name()::equalsIgnoreCase);
         held = held == null ? new HeldRows(table, memory.another()) : held;
         held.add(table, batch);
     }

@@ -188,15 +188,19 @@ public final class Session implements AutoCloseable {
         return block != null;
     }
 
-    /** Checks that the key still holds, and that a failed block is only being ended. */
+    /** Checks that the key and the node's lease still hold, and that a failed block is only being ended. */
     void admit(Statement statement) {
-        access();
+        Access current = access();
         boolean allowed = statement instanceof Statement.End
                 || statement instanceof Statement.RollbackTo
                 || statement instanceof Statement.Empty;
         if (block != null && block.failed && !allowed) {
             throw SqlState.FAILED_TRANSACTION.error(
                     "current transaction is aborted, commands ignored until end of transaction block");
+        }
+        // A block can always be ended. If that writes rows, the write is checked like any other.
+        if (!allowed) {
+            current.requireValid();
         }
     }
 
