@@ -4,6 +4,10 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.Writer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -44,6 +48,9 @@ final class CsvRecords implements Records {
         this.schema = schema;
         Charset encoding = options.encoding();
         refusesReplacement = encoding == null || !encoding.name().startsWith("UTF-");
+        if (encoding != null && !refusesReplacement) {
+            requireEncoding(file, encoding);
+        }
         layout = CsvLayout.find(file, options, schema);
         header = layout.header();
         verifyEncoding(header);
@@ -52,6 +59,14 @@ final class CsvRecords implements Records {
         spaced = isHeaderSpaced(file);
         reader = CsvLine.read(file, encoding, layout.delimiter(), spaced);
         lines = reader.iterator();
+    }
+
+    private static void requireEncoding(Path file, Charset encoding) throws IOException {
+        try (Reader text = new InputStreamReader(Records.bytesOf(file), encoding.newDecoder())) {
+            text.transferTo(Writer.nullWriter());
+        } catch (CharacterCodingException e) {
+            throw new IOException("it is not " + encoding, e);
+        }
     }
 
     /** The layout's header has lost the spaces before its quotes, so this reads it as it stands. */
@@ -143,7 +158,7 @@ final class CsvRecords implements Records {
                                 !column.nullable() && (bare || column.type().widthBytes() > 0))) {
             return false;
         }
-        if (names.size() == 1 || line.extent() > 0) {
+        if (names.size() == 1 || !bare) {
             throw emptyRow(line);
         }
         padding = padding == null ? line : padding;

@@ -1,6 +1,7 @@
 package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,7 @@ class FaithfulLoadTest {
             ,v¶0,1¶5,2                     |                     | line 3: column 1 has the value '5' but no name
             a,b¶1,2¶,¶3,4                  |                     | line 3 could be a row without values
             a,b¶x,y¶-,-                    |                     | line 3 could be a row without values
+            a,b¶x,y¶"",                    |                     | line 3 could be a row without values
             a¶1¶¶2                         |                     | line 3 could be a row without values
             ip¶192.168.100.200             | ip BIGINT           | line 2, column ip: '192.168.100.200' could be an address
             t¶2027-03-01 08:00-12:00       | t TIMESTAMPTZ       | line 2, column t: '2027-03-01 08:00-12:00' could be a range
@@ -95,6 +97,14 @@ class FaithfulLoadTest {
     void csvThatCouldLoseSomethingIsRefused(String content, @Nullable String columns, String message) {
         assertThatThrownBy(() -> load(write("rows.csv", content), columns, null))
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aNamedEncodingIsHeldToo() throws IOException {
+        Path latin = Files.writeString(directory.resolve("latin.csv"), "a\nsüd\n", ISO_8859_1);
+
+        assertThatThrownBy(() -> load(latin, null, "utf-8")).hasMessageContaining("not UTF-8");
+        assertThat(load(write("rows.csv", "a¶s\uFFFDd"), null, "utf-8")).isEqualTo("s\uFFFDd");
     }
 
     @Test
@@ -176,9 +186,9 @@ class FaithfulLoadTest {
                 true,
                 Level.REPLICATED,
                 null,
-                null,
+                option.equals("utf-8") ? UTF_8 : null,
                 option.equals("line3") ? 3 : 0,
-                option.equals("keep") || option.equals("skip") ? Boolean.valueOf(option.equals("keep")) : null,
+                (option.equals("keep") || option.equals("skip")) ? Boolean.valueOf(option.equals("keep")) : null,
                 given,
                 List.of(),
                 option.equals("unnamed") ? List.of("") : List.of());
