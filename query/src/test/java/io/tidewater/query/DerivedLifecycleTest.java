@@ -14,6 +14,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
+import io.tidewater.derived.search.IndexKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
@@ -37,6 +38,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** That pieces really spare the work, from CREATE to DROP. */
 class DerivedLifecycleTest {
+    private static final long INDEX_PIECES = IndexKind.storageId(INDEX);
+
     private final Random random = new Random(1);
 
     @TempDir
@@ -61,7 +64,7 @@ class DerivedLifecycleTest {
 
         table.define(Readings.table(2, 0, List.of(PER_MINUTE), List.of(INDEX)));
         write(6, 100);
-        awaitSaved(PER_MINUTE.id(), INDEX.id());
+        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
         assertThat(table.backfilledRows).hasValueGreaterThan(50_000);
 
         table.seal();
@@ -80,11 +83,37 @@ class DerivedLifecycleTest {
     }
 
     @Test
+    void anIndexWithAnEarlierReleasesWordsIsMadeAgain() {
+        start(List.of(), List.of(INDEX));
+        write(6, 100);
+        awaitSaved(INDEX_PIECES);
+        table.seal();
+        cluster.running().forEach(cluster::kill);
+        Deadline deadline = Deadline.afterMillis(10_000);
+        String earlier = "derived/7/%x/".formatted(INDEX.id());
+        for (String key : cluster.objects()) {
+            byte[] bytes = cluster.store.get(key, deadline).orElseThrow().bytes();
+            cluster.store.delete(List.of(key), deadline);
+            cluster.store.put(earlier + key.substring(key.lastIndexOf('/') + 1), bytes, deadline);
+        }
+        table.backfilledRows.set(0);
+
+        StageCluster.NODES.forEach(cluster::start);
+
+        assertThat(Readings.search(cluster, "n2", "oil", table.cut()))
+                .isNotEmpty()
+                .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
+        awaitSaved(INDEX_PIECES);
+        assertThat(table.backfilledRows).hasPositiveValue();
+        await("the old pieces are deleted", () -> cluster.objects().stream().noneMatch(key -> key.startsWith(earlier)));
+    }
+
+    @Test
     void mergesPiecesAndDeletesThemWhenReplacedOrDropped() {
         start(List.of(PER_MINUTE), List.of(INDEX));
         for (int round = 0; round < 20; round++) {
             write(6, 5);
-            awaitSaved(PER_MINUTE.id(), INDEX.id());
+            awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
         }
         // Each of two stages saved 60 pieces, and each of three nodes keeps fewer than six of its own.
         await("replaced pieces are deleted", () -> cluster.objects().size() <= 2 * (1 + 3 * 5));
@@ -94,7 +123,10 @@ class DerivedLifecycleTest {
                 .isEqualTo(Readings.recompute(cluster, PER_MINUTE, table.cut(), "feeder = 3"));
 
         table.define(Readings.table(2, 0, List.of(), List.of(INDEX)));
-        await("the view is deleted", () -> cluster.objects().stream().allMatch(key -> key.startsWith("derived/7/c9/")));
+        await(
+                "the view is deleted",
+                () -> cluster.objects().stream()
+                        .allMatch(key -> key.startsWith("derived/7/%x/".formatted(INDEX_PIECES))));
         assertThat(cluster.objects()).isNotEmpty();
         table.drop();
         await("the index is deleted", () -> cluster.objects().isEmpty());
@@ -130,7 +162,7 @@ class DerivedLifecycleTest {
     void keepsUpWhileTheStoreIsDown() {
         start(List.of(PER_MINUTE), List.of(INDEX));
         write(6, 10);
-        awaitSaved(PER_MINUTE.id(), INDEX.id());
+        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
         cluster.store.setDown(true);
         for (int round = 0; round < 60; round++) {
             write(6, 10);
@@ -161,10 +193,10 @@ class DerivedLifecycleTest {
             cluster.awaitCaughtUp(INDEX.id());
         }
         if (saved) {
-            awaitSaved(perRow.id(), INDEX.id());
+            awaitSaved(perRow.id(), INDEX_PIECES);
             // The third node commits the manifests, so after one more save it is sure to know of the first.
             table.move(2, "n3");
-            awaitSaved(perRow.id(), INDEX.id());
+            awaitSaved(perRow.id(), INDEX_PIECES);
         }
 
         try (BatchStream partials = Readings.partials(cluster, "n3", perRow, table.cut(), List.of());
@@ -250,7 +282,7 @@ class DerivedLifecycleTest {
         start(List.of(), List.of(INDEX));
         write(6, 50);
         Cut before = table.cut();
-        awaitSaved(INDEX.id());
+        awaitSaved(INDEX_PIECES);
 
         List<Column> columns = new ArrayList<>(Readings.COLUMNS);
         columns.set(1, new Column(4, "feeder", ColumnType.BIGINT, true));
@@ -264,7 +296,7 @@ class DerivedLifecycleTest {
                     new BatchBuilder(columns)
                             .addRow(Readings.NOW, 1L << 40, "north", "oil")
                             .build());
-            awaitSaved(INDEX.id());
+            awaitSaved(INDEX_PIECES);
             for (Cut cut : List.of(before, table.cut())) {
                 assertThat(Readings.search(cluster, "n2", "oil", cut))
                         .isEqualTo(Readings.testEveryRow(cluster, "oil", cut));
@@ -286,10 +318,10 @@ class DerivedLifecycleTest {
     /** The part of a stored manifest that a test looks at. */
     record Saved(long[] boundary) {}
 
-    private void awaitSaved(long... stageIds) {
+    private void awaitSaved(long... storageIds) {
         table.seal();
-        for (long stageId : stageIds) {
-            String key = "derived/7/%x/manifest".formatted(stageId);
+        for (long storageId : storageIds) {
+            String key = "derived/7/%x/manifest".formatted(storageId);
             await(
                     key + " reaches the cut",
                     () -> cluster.store

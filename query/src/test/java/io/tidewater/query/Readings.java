@@ -13,6 +13,7 @@ import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.extension.Searches;
@@ -48,7 +49,7 @@ final class Readings {
     static final ViewDefinition TOTAL = view(103, "SELECT count(*) AS n, sum(wh) AS wh FROM readings");
     static final ViewDefinition NOTHING =
             view(104, "SELECT note, count(*) AS n FROM readings WHERE feeder < 0 GROUP BY note");
-    static final IndexDefinition INDEX = new IndexDefinition(201, "notes", NOTE.fieldId());
+    static final IndexDefinition INDEX = new IndexDefinition(201, "notes", NOTE.fieldId(), Stemming.NONE);
 
     private static final List<String> WORDS =
             List.of("oil", "leak", "Leaks", "transformer", "transfórmer", "pole", "pool", "fuse", "变压器", "Ölleck");

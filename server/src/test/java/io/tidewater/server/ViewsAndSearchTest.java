@@ -142,6 +142,34 @@ class ViewsAndSearchTest {
         assertThat(error.get("message").asText()).contains("position 6");
     }
 
+    @Test
+    void stemsAreComparedAlikeWithAndWithoutTheirIndex() {
+        cluster.sql(0, "CREATE TABLE faults (id INTEGER, note TEXT) WITH (partitions = 2)");
+        cluster.sql(0, "CREATE SEARCH INDEX exact ON faults (note)");
+        cluster.sql(
+                0, "INSERT INTO faults VALUES (1, 'Leaking valves'), (2, 'a valve leaks'), (3, 'leak'), (4, 'lean')");
+        String best =
+                "SELECT id, snippet(note, 'leaked', 'english') FROM faults WHERE matches(note, 'leaked', 'english')"
+                        + " ORDER BY score(note, 'leaked', 'english') DESC LIMIT 2";
+        String expected = "[[3,\"<mark>leak</mark>\"],[1,\"<mark>Leaking</mark> valves\"]]";
+        assertThat(rows("EXPLAIN " + best)).doesNotContain("in index");
+        assertThat(rows(best)).isEqualTo(expected);
+
+        cluster.sql(0, "CREATE SEARCH INDEX stems ON faults (note) WITH (stemming = 'english')");
+
+        assertThat(rows("EXPLAIN " + best)).contains("in index stems, best hits");
+        assertThat(rows(best)).isEqualTo(expected);
+        String cut = cluster.sql(0, "SELECT count(*) FROM faults").get("cut").asText();
+        cluster.post(0, "/v1/wait", Map.of("tokens", List.of(cut), "stage", "index:stems"))
+                .ok();
+        assertThat(rows(best)).isEqualTo(expected);
+        assertThat(rows("SELECT id FROM faults WHERE matches(note, '\"leak valve\"', 'english')"))
+                .isEqualTo("[[1]]");
+        assertThat(rows("SELECT id FROM faults WHERE matches(note, 'leak')")).isEqualTo("[[3]]");
+        cluster.post(0, "/v1/sql", Map.of("sql", "FROM faults WHERE matches(note, 'leak', 'latin')"))
+                .error(400, "INVALID_SQL");
+    }
+
     /** Adding an empty string to the column keeps the index out of a query. */
     @Test
     void hitsThatNodesSumUpOrRankGiveTheAnswerOfEveryRow() {

@@ -9,6 +9,7 @@ import io.tidewater.derived.piece.Finder;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.Reduction;
 import io.tidewater.derived.piece.Selection;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.extension.Searches;
 import java.util.List;
 import java.util.Objects;
@@ -24,11 +25,11 @@ final class IndexFinder implements Finder {
     private final @Nullable BestHits best;
     private final boolean ranksByScore;
 
-    IndexFinder(Selection selection, int textFieldId) {
+    IndexFinder(Selection selection, int textFieldId, Stemming stemming) {
         Selection.Sought sought = Objects.requireNonNull(selection.search());
         Searches.Ranking ranking = sought.ranking();
         this.selection = selection;
-        this.search = new Search(sought.query());
+        this.search = new Search(sought.query(), stemming);
         this.query = search.toQuery(Split.FIELD);
         this.rollup = sought.rollup();
         this.ranksByScore = ranking != null && ranking.fieldId() == textFieldId;

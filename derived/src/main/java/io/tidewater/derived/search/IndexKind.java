@@ -17,6 +17,7 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,14 +37,20 @@ public final class IndexKind implements PieceKind {
 
     private final Engine engine;
     private final int textFieldId;
+    private final Stemming stemming;
 
-    private IndexKind(Engine engine, int textFieldId) {
+    private IndexKind(Engine engine, IndexDefinition index) {
         this.engine = engine;
-        this.textFieldId = textFieldId;
+        this.textFieldId = index.fieldId();
+        this.stemming = index.stemming();
     }
 
     public static Binding bind(IndexDefinition index, Engine engine) {
-        return new Binding(index.id(), index.id(), index.stageName(), new IndexKind(engine, index.fieldId()));
+        return new Binding(index.id(), storageId(index), index.stageName(), new IndexKind(engine, index));
+    }
+
+    public static long storageId(IndexDefinition index) {
+        return index.id() ^ (Words.RULES_VERSION << 40);
     }
 
     /** The same column under a name that SQL need not quote. */
@@ -80,7 +87,7 @@ public final class IndexKind implements PieceKind {
     public void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
         List<Column> columns = inputColumns(table);
         int textIndex = textIndex(columns);
-        try (SplitWriter split = new SplitWriter(out)) {
+        try (SplitWriter split = new SplitWriter(out, stemming)) {
             if (rows instanceof Input.TableRows live && live.files().isEmpty() && live.floor() == null) {
                 for (ColumnBatch batch : pack(rowsWhere(live.hot(), table, (_, _) -> true), columns)) {
                     out.addInOrder(batch);
@@ -138,7 +145,7 @@ public final class IndexKind implements PieceKind {
     /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
     @Override
     public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
-        try (SplitWriter split = new SplitWriter(out)) {
+        try (SplitWriter split = new SplitWriter(out, stemming)) {
             for (Piece piece : pieces) {
                 out.addAll(piece);
                 if (piece.isStorable()) {
@@ -164,13 +171,13 @@ public final class IndexKind implements PieceKind {
 
     @Override
     public Finder finder(Selection selection) {
-        return new IndexFinder(selection, textFieldId);
+        return new IndexFinder(selection, textFieldId, stemming);
     }
 
     @Override
     public List<ColumnBatch> select(
             List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
-        Search search = new Search(Objects.requireNonNull(selection.search()).query());
+        Search search = new Search(Objects.requireNonNull(selection.search()).query(), stemming);
         return pack(rowsWhere(rows, table, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
     }
 }

@@ -45,7 +45,7 @@ public final class IndexReads implements Searches {
     @Override
     public BatchStream matches(Read read, Deadline deadline) {
         // A malformed search is refused here, before any node could take it for a failure of its own.
-        SearchParser.parse(read.query());
+        SearchParser.parse(read.query(), read.index().stemming());
         ScanRequest.Fragment summary = read.summary();
         Rollup rollup = summary == null ? null : summary.rollup();
         boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
@@ -60,8 +60,8 @@ public final class IndexReads implements Searches {
             Supplier<BatchStream> rest = rest(read, uncovered, deadline);
             return rest == null ? null : rest.get();
         };
-        long indexId = read.index().id();
-        PieceReader.Request hits = new PieceReader.Request(indexId, read.cut(), selection, hitColumns, tested);
+        long storageId = IndexKind.storageId(read.index());
+        PieceReader.Request hits = new PieceReader.Request(storageId, read.cut(), selection, hitColumns, tested);
         if (summary == null) {
             return pieces.read(hits, deadline);
         }
@@ -73,7 +73,7 @@ public final class IndexReads implements Searches {
             return rest == null ? null : summarize(summary, hitColumns, rest, deadline);
         };
         List<ResultColumn> columns = Results.columnsOf(sought.rollup().resultColumns());
-        return pieces.read(new PieceReader.Request(indexId, read.cut(), selection, columns, summed), deadline);
+        return pieces.read(new PieceReader.Request(storageId, read.cut(), selection, columns, summed), deadline);
     }
 
     private BatchStream summarize(
@@ -105,7 +105,7 @@ public final class IndexReads implements Searches {
                 .map(IndexKind::plainlyNamed)
                 .distinct()
                 .toList();
-        String sql = "SELECT %s FROM %s WHERE %smatches(%s, $1)"
+        String sql = "SELECT %s FROM %s WHERE %smatches(%s, $1, $2)"
                 .formatted(
                         read.columns().stream()
                                 .map(column -> IndexKind.plainlyNamed(column).name())
@@ -116,7 +116,7 @@ public final class IndexReads implements Searches {
                                 : OldRows.isBeforeFloor(IndexKind.plainlyNamed(old.time()), read.cut()) + " AND ",
                         IndexKind.plainlyNamed(text).name());
         return new RawRows.Work(
-                new Statement(sql, List.of(read.query()), Map.of()),
+                new Statement(sql, List.of(read.query(), read.index().stemming().label()), Map.of()),
                 inputs,
                 old == null ? read.filters() : old.filters());
     }

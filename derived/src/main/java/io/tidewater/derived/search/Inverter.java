@@ -2,6 +2,7 @@ package io.tidewater.derived.search;
 
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.spi.table.Stemming;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.charset.StandardCharsets;
@@ -19,7 +20,9 @@ final class Inverter {
     /** By byte: its small form if it is an ASCII letter or digit, 0 for other ASCII, and -1 for the rest. */
     private static final byte[] FOLDED = foldedBytes();
 
-    private final Words words = new Words();
+    private final Words words;
+    private final boolean stems;
+
     private byte[] text = new byte[1024];
 
     /** The terms' bytes one after another, with room to read eight bytes from anywhere. */
@@ -42,11 +45,16 @@ final class Inverter {
     private int[] textStarts = new int[64];
     private int textCount;
 
+    Inverter(Stemming stemming) {
+        words = new Words(stemming);
+        stems = stemming != Stemming.NONE;
+    }
+
     private static byte[] foldedBytes() {
         byte[] folded = new byte[256];
         Arrays.fill(folded, 0x80, 256, (byte) -1);
         for (char character = 0; character < 0x80; character++) {
-            List<String> word = Words.of(String.valueOf(character));
+            List<String> word = Words.of(String.valueOf(character), Stemming.NONE);
             folded[character] = word.isEmpty() ? 0 : (byte) word.getFirst().charAt(0);
         }
         return folded;
@@ -60,7 +68,7 @@ final class Inverter {
         return textCount == 0;
     }
 
-    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII need {@link Words}. */
+    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII, and stems, need {@link Words}. */
     void add(MemorySegment utf8) {
         int length = Math.toIntExact(utf8.byteSize());
         text = ArrayUtil.growNoCopy(text, length + Long.BYTES);
@@ -76,8 +84,8 @@ final class Inverter {
             } else if (folded < 0) {
                 seen = -1;
             } else {
-                if (seen < 0) {
-                    addBeyondAscii(new String(bytes, start, at - start, StandardCharsets.UTF_8));
+                if (seen < 0 || stems) {
+                    addWords(new String(bytes, start, at - start, StandardCharsets.UTF_8));
                 } else if (at > start) {
                     addWord(bytes, start, Math.min(at - start, Words.MAX_LENGTH));
                 }
@@ -89,7 +97,7 @@ final class Inverter {
         textStarts[++textCount] = wordCount;
     }
 
-    private void addBeyondAscii(String run) {
+    private void addWords(String run) {
         for (words.reset(run); words.next(); ) {
             byte[] word = words.word().getBytes(StandardCharsets.UTF_8);
             addWord(Arrays.copyOf(word, word.length + Long.BYTES), 0, word.length);

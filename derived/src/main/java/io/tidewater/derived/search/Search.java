@@ -1,5 +1,6 @@
 package io.tidewater.derived.search;
 
+import io.tidewater.spi.table.Stemming;
 import java.util.List;
 import org.apache.lucene.search.Query;
 
@@ -11,12 +12,14 @@ final class Search {
     private static final double LENGTH_WEIGHT = 0.75;
     private static final double TYPICAL_WORDS = 100;
 
+    private final Stemming stemming;
     private final Clause clause;
     private final List<Clause.Leaf> sought;
 
     /** Fails with INVALID_SQL if the search is malformed. */
-    Search(String text) {
-        clause = SearchParser.parse(text);
+    Search(String text, Stemming stemming) {
+        this.stemming = stemming;
+        clause = SearchParser.parse(text, stemming);
         sought = clause.leaves(true).toList();
     }
 
@@ -30,7 +33,7 @@ final class Search {
     }
 
     boolean matches(String text) {
-        return clause.matches(Words.of(text));
+        return clause.matches(Words.of(text, stemming));
     }
 
     /**
@@ -38,7 +41,7 @@ final class Search {
      * order. A phrase weighs as much as its words, and a text that does not match gets 0.
      */
     double score(String text) {
-        List<String> words = Words.of(text);
+        List<String> words = Words.of(text, stemming);
         if (!clause.matches(words)) {
             return 0;
         }
@@ -60,6 +63,6 @@ final class Search {
     }
 
     String snippet(String text) {
-        return Snippet.of(text, sought);
+        return Snippet.of(text, stemming, sought);
     }
 }

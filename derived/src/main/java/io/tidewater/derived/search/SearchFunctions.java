@@ -3,35 +3,50 @@ package io.tidewater.derived.search;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.engine.ScalarFunction;
+import io.tidewater.spi.table.Stemming;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
-/** The SQL functions of a text and a search. They need no index, and give NULL if either is NULL. */
+/** The SQL functions of a text, a search and perhaps a stemming. They need no index, and give NULL if an argument is NULL. */
 public final class SearchFunctions {
-    public static final List<ScalarFunction> ALL = List.of(
-            function("matches", ColumnType.BOOLEAN, Search::matches),
-            function("score", ColumnType.DOUBLE, Search::score),
-            function("snippet", ColumnType.TEXT, Search::snippet));
+    public static final List<ScalarFunction> ALL = Stream.of(2, 3)
+            .flatMap(arity -> Stream.of(
+                    function("matches", arity, ColumnType.BOOLEAN, Search::matches),
+                    function("score", arity, ColumnType.DOUBLE, Search::score),
+                    function("snippet", arity, ColumnType.TEXT, Search::snippet)))
+            .toList();
 
     private SearchFunctions() {}
 
-    private static ScalarFunction function(String name, ColumnType result, BiFunction<Search, String, Object> body) {
-        return new ScalarFunction(name, List.of(ColumnType.TEXT, ColumnType.TEXT), result, (arguments, results) -> {
+    private static ScalarFunction function(
+            String name, int arity, ColumnType result, BiFunction<Search, String, Object> body) {
+        return new ScalarFunction(name, Collections.nCopies(arity, ColumnType.TEXT), result, (arguments, results) -> {
             ColumnVector texts = arguments.column(0);
             ColumnVector searches = arguments.column(1);
+            ColumnVector stemmings = arity == 2 ? null : arguments.column(2);
             Search search = null;
             int parsedRow = 0;
             for (int row = 0; row < arguments.rowCount(); row++) {
-                if (searches.isNull(row)) {
+                if (searches.isNull(row) || (stemmings != null && stemmings.isNull(row))) {
                     results.addNull();
                     continue;
                 }
-                if (search == null || searches.sliceAt(row).mismatch(searches.sliceAt(parsedRow)) >= 0) {
-                    search = new Search(searches.textAt(row));
+                if (search == null
+                        || differ(searches, row, parsedRow)
+                        || (stemmings != null && differ(stemmings, row, parsedRow))) {
+                    search = new Search(
+                            searches.textAt(row),
+                            stemmings == null ? Stemming.NONE : Stemming.named(stemmings.textAt(row)));
                     parsedRow = row;
                 }
                 results.add(texts.isNull(row) ? null : body.apply(search, texts.textAt(row)));
             }
         });
+    }
+
+    private static boolean differ(ColumnVector texts, int row, int otherRow) {
+        return texts.sliceAt(row).mismatch(texts.sliceAt(otherRow)) >= 0;
     }
 }

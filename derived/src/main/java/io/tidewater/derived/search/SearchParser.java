@@ -2,6 +2,7 @@ package io.tidewater.derived.search;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.table.Stemming;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -15,6 +16,8 @@ import java.util.regex.Pattern;
  * all   = unary { ["AND"] unary }
  * unary = ("NOT" | "-" | "+") unary | "(" any ")" | '"' text '"' | term ["*" | "~" [edits]]
  * </pre>
+ *
+ * Punctuation that stands by itself, such as the dash in {@code fuse - blown}, counts as a space, as it does in a text.
  */
 final class SearchParser {
     private static final int MAX_WORDS = 256;
@@ -23,19 +26,22 @@ final class SearchParser {
     private static final int MAX_EDITS = 2;
     private static final Pattern TERM = Pattern.compile("[^\\s()\"]+", Pattern.UNICODE_CHARACTER_CLASS);
     private static final Pattern SPACE = Pattern.compile("\\s*", Pattern.UNICODE_CHARACTER_CLASS);
+    private static final Pattern SIGNS_OF_GROUP = Pattern.compile("[-+]+[(\"]");
     private static final Pattern MODIFIER = Pattern.compile("[*~]");
 
     private final String text;
+    private final Stemming stemming;
     private int at;
     private int wordCount;
 
-    private SearchParser(String text) {
+    private SearchParser(String text, Stemming stemming) {
         this.text = text;
+        this.stemming = stemming;
     }
 
     /** Fails with INVALID_SQL, naming the position. */
-    static Clause parse(String text) {
-        SearchParser parser = new SearchParser(text);
+    static Clause parse(String text, Stemming stemming) {
+        SearchParser parser = new SearchParser(text, stemming);
         Clause clause = parser.any(0);
         if (!parser.atEnd()) {
             throw parser.malformed(parser.at, "this ) closes nothing");
@@ -126,7 +132,7 @@ final class SearchParser {
     }
 
     private List<String> words(int from, int to) {
-        List<String> words = Words.of(text.substring(from, to));
+        List<String> words = Words.of(text.substring(from, to), stemming);
         wordCount += words.size();
         if (words.isEmpty()) {
             throw malformed(from, "expected a letter or a digit");
@@ -156,11 +162,25 @@ final class SearchParser {
         return term.lookingAt() ? term.group() : "";
     }
 
-    /** Skips any spaces first. */
+    /** Skips any spaces and loose punctuation first. */
     private boolean atEnd() {
-        Matcher space = SPACE.matcher(text).region(at, text.length());
-        at = space.lookingAt() ? space.end() : at;
-        return at == text.length();
+        while (true) {
+            Matcher space = SPACE.matcher(text).region(at, text.length());
+            at = space.lookingAt() ? space.end() : at;
+            String term = nextTerm();
+            if (!isLoosePunctuation(term)) {
+                return at == text.length();
+            }
+            at += term.length();
+        }
+    }
+
+    /** A stray * or ~ was meant to do something, so it is left to be refused. */
+    private boolean isLoosePunctuation(String term) {
+        return !term.isEmpty()
+                && !new Words(Stemming.NONE).reset(term).next()
+                && !MODIFIER.matcher(term).find()
+                && !SIGNS_OF_GROUP.matcher(text).region(at, text.length()).lookingAt();
     }
 
     private TidewaterException malformed(int index, String problem) {

@@ -1,5 +1,6 @@
 package io.tidewater.derived.search;
 
+import io.tidewater.spi.table.Stemming;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,10 +14,10 @@ final class Snippet {
 
     private Snippet() {}
 
-    static String of(String text, List<Clause.Leaf> sought) {
+    static String of(String text, Stemming stemming, List<Clause.Leaf> sought) {
         List<String> words = new ArrayList<>();
         List<Span> spans = new ArrayList<>();
-        for (Words cursor = new Words().reset(text); cursor.next(); ) {
+        for (Words cursor = new Words(stemming).reset(text); cursor.next(); ) {
             words.add(cursor.word());
             spans.add(new Span(cursor.start(), cursor.end()));
         }

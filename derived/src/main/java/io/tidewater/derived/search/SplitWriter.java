@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.derived.piece.PieceWriter;
+import io.tidewater.spi.table.Stemming;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.ValueLayout;
@@ -42,14 +43,17 @@ final class SplitWriter implements Closeable {
     private final PieceWriter out;
     private final List<CodecReader> waiting = new ArrayList<>();
     private final BatchBuilder lengths = new BatchBuilder(List.of(new Column(0, "", ColumnType.INTEGER, false)));
-    private Inverter inverter = new Inverter();
+    private final Stemming stemming;
+    private Inverter inverter;
     private long waitingWords;
     private @Nullable Path folder;
     private @Nullable IndexWriter writer;
 
     /** @param out the piece, to which the caller adds the rows themselves */
-    SplitWriter(PieceWriter out) {
+    SplitWriter(PieceWriter out, Stemming stemming) {
         this.out = out;
+        this.stemming = stemming;
+        this.inverter = new Inverter(stemming);
     }
 
     /** None of the texts is null. */
@@ -79,7 +83,7 @@ final class SplitWriter implements Closeable {
         if (!inverter.isEmpty()) {
             waitingWords += inverter.wordCount();
             Inversion inversion = inverter.finish();
-            inverter = new Inverter();
+            inverter = new Inverter(stemming);
             add(Split.of(inversion), SlowCodecReaderWrapper.wrap(inversion));
         }
     }

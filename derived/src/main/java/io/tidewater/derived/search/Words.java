@@ -1,37 +1,32 @@
 package io.tidewater.derived.search;
 
+import io.tidewater.spi.table.Stemming;
 import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.jspecify.annotations.Nullable;
+import org.tartarus.snowball.SnowballStemmer;
+import org.tartarus.snowball.ext.EnglishStemmer;
 
 /**
  * Steps through the words of a text, with case and accents folded away. A word is a run of letters and digits. In scripts
  * that are written without spaces each character is a word, so a search for several of them is a phrase.
  *
- * <p>Stored indexes hold these words, so the rules must not change. One thread uses an instance.
+ * <p>Stored indexes hold these words, so a change to the rules must raise {@link #RULES_VERSION}. One thread uses an instance.
  */
 final class Words {
+    /** Part of an index's storage ID, so that pieces with words under other rules are made again. It was 0 before 0.3.0. */
+    static final long RULES_VERSION = 1;
+
     /** A longer word is compared by its start alone. */
     static final int MAX_LENGTH = 255;
 
-    private static final Set<Character.UnicodeScript> WITHOUT_SPACES = EnumSet.of(
-            Character.UnicodeScript.HAN,
-            Character.UnicodeScript.HIRAGANA,
-            Character.UnicodeScript.KATAKANA,
-            Character.UnicodeScript.THAI,
-            Character.UnicodeScript.LAO,
-            Character.UnicodeScript.KHMER,
-            Character.UnicodeScript.MYANMAR);
-
     /** Accents, Hebrew and Arabic vowel points, and variation selectors. Other marks spell the word, as in Devanagari. */
     private static final Pattern ACCENTS = Pattern.compile(
-            "[\\p{M}&&[\\u0300-\\u036F\\u0483-\\u06ED\\u1AB0-\\u1AFF\\u1DC0-\\u1DFF\\u20D0-\\u20FF\\uFE00-\\uFE2F]]");
+            "[\\p{M}&&[\\u0300-\\u036F\\u0483-\\u06ED\\u1AB0-\\u1AFF\\u1DC0-\\u1DFF\\u20D0-\\u20FF\\uFE00-\\uFE2F\\x{E0100}-\\x{E01EF}]]");
 
     private record Folding(String word, String folded) {}
 
@@ -39,21 +34,31 @@ final class Words {
     private static final @Nullable Folding[] RECENT = new Folding[1 << 14];
 
     private final char[] folded = new char[MAX_LENGTH];
+    private final @Nullable SnowballStemmer stemmer;
+    private SpacelessScripts.Respelled source = SpacelessScripts.respell("");
     private String text = "";
     private int length;
     private int start;
     private int end;
 
-    static List<String> of(String text) {
+    Words(Stemming stemming) {
+        stemmer = switch (stemming) {
+            case NONE -> null;
+            case ENGLISH -> new EnglishStemmer();
+        };
+    }
+
+    static List<String> of(String text, Stemming stemming) {
         List<String> all = new ArrayList<>();
-        for (Words words = new Words().reset(text); words.next(); ) {
+        for (Words words = new Words(stemming).reset(text); words.next(); ) {
             all.add(words.word());
         }
         return all;
     }
 
     Words reset(String newText) {
-        text = newText;
+        source = SpacelessScripts.respell(newText);
+        text = source.text();
         end = 0;
         return this;
     }
@@ -86,8 +91,8 @@ final class Words {
         boolean alone = false;
         while (end < text.length()) {
             int character = text.codePointAt(end);
-            if (Character.isLetterOrDigit(character)) {
-                boolean standsAlone = WITHOUT_SPACES.contains(Character.UnicodeScript.of(character));
+            boolean standsAlone = SpacelessScripts.standsAlone(character);
+            if (standsAlone || Character.isLetterOrDigit(character)) {
                 if (end > start && (alone || standsAlone)) {
                     break;
                 }
@@ -140,15 +145,21 @@ final class Words {
     }
 
     String word() {
-        return new String(folded, 0, length);
+        String word = new String(folded, 0, length);
+        if (stemmer == null) {
+            return word;
+        }
+        stemmer.setCurrent(word);
+        stemmer.stem();
+        return stemmer.getCurrent();
     }
 
     /** Where the word starts in the text. */
     int start() {
-        return start;
+        return source.origin(start);
     }
 
     int end() {
-        return end;
+        return source.origin(end);
     }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.table.Stemming;
+import java.text.Normalizer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,12 +23,40 @@ class SearchTest {
             مُحَوِّل बिजली ไฟดับ                 | محول बिजली ไ ฟ ดั บ
             """)
     void foldsWordsOfAnyScript(String text, String words) {
-        assertThat(String.join(" ", Words.of(text))).isEqualTo(words);
+        assertThat(String.join(" ", Words.of(text, Stemming.NONE))).isEqualTo(words);
+    }
+
+    @Test
+    void everyCompatibilityFormOfASpacelessScriptHasTheWordsOfItsPlainForm() {
+        IntStream.rangeClosed(0x0E00, 0x2FFFF).mapToObj(Character::toString).forEach(character -> {
+            String plain = Normalizer.normalize(character, Normalizer.Form.NFKC);
+            if (!plain.equals(character) && plain.codePoints().anyMatch(SpacelessScripts::standsAlone)) {
+                assertThat(Words.of("ハ" + character + "1", Stemming.NONE))
+                        .as(character)
+                        .isEqualTo(Words.of("ハ" + plain + "1", Stemming.NONE));
+            }
+        });
+    }
+
+    @Test
+    void aSnippetMarksTheOriginalSpelling() {
+        assertThat(search("ポンプ OR キ").snippet("旧ﾎﾟﾝﾌﾟ 5㌔")).isEqualTo("旧<mark>ﾎﾟﾝﾌﾟ</mark> 5<mark>㌔</mark>");
+    }
+
+    /** Stored indexes hold these stems. If a new Lucene changes one, raise {@link Words#RULES_VERSION}. */
+    @Test
+    void stemsStayAsTheyAre() {
+        assertThat(String.join(" ", Words.of("Leaking fuses, replaced batteries; dying generation", Stemming.ENGLISH)))
+                .isEqualTo("leak fuse replac batteri die generat");
+    }
+
+    private static Search search(String text) {
+        return new Search(text, Stemming.NONE);
     }
 
     @Test
     void aVeryLongWordIsComparedByItsStart() {
-        assertThat(Words.of("é".repeat(40_000) + " " + "E".repeat(40_000)))
+        assertThat(Words.of("é".repeat(40_000) + " " + "E".repeat(40_000), Stemming.NONE))
                 .containsExactly("e".repeat(255), "e".repeat(255));
     }
 
@@ -50,10 +81,25 @@ class SearchTest {
             transfmer~1                 | transformer                    | false
             transfmer~                  | transformer                    | true
             变压器                      | 二号变压器漏油                 | true
+            fuse - blown                | blown fuse                     | true
+            fuse - blown                | fuse                           | false
+            (fuse & wire), -(oil) --    | wire, fuse                     | true
+            fuse -"oil leak"            | fuse, oil leak                 | false
+            ボイラー                    | ボイラー2号                    | true
+            ﾎﾟﾝﾌﾟ                       | 給水ポンプ                     | true
+            ポンプ                      | ホ゜ンフ\u309A                  | true
+            ホンフ                      | ﾎﾟﾝﾌﾟ                          | false
+            すごーい                    | すごｰい                        | true
+            キロ                        | 5㌔                            | true
+            葛飾                        | 葛\uDB40\uDD00飾                | true
+            二二                        | 二〇二七                       | false
+            一号                        | \u2F00号                        | true
+            ทำ                          | ท\u0E4D\u0E32งาน                | true
+            변기                        | \u1107\u1167\u11AB\u1100\u1175   | true
             变器                        | 二号变压器漏油                 | false
             """)
     void matches(String search, String text, boolean expected) {
-        assertThat(new Search(search).matches(text)).isEqualTo(expected);
+        assertThat(search(search).matches(text)).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -65,7 +111,8 @@ class SearchTest {
             (oil (leak)     | 1
             oil) leak       | 4
             oil ()          | 6
-            oil - leak      | 5
+            oil * leak      | 5
+            - &             | 4
             *oil            | 1
             o*l             | 2
             oil~3           | 4
@@ -74,7 +121,7 @@ class SearchTest {
             𠀀 oil NOT      | 10
             """)
     void aMalformedSearchNamesItsPosition(String search, int position) {
-        assertThatThrownBy(() -> new Search(search))
+        assertThatThrownBy(() -> search(search))
                 .isInstanceOfSatisfying(
                         TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.INVALID_SQL))
                 .hasMessageContaining("position %d:".formatted(position));
@@ -82,13 +129,13 @@ class SearchTest {
 
     @Test
     void hugeSearchesAreRefused() {
-        assertThatThrownBy(() -> new Search("(".repeat(100_000))).hasMessageContaining("nested");
-        assertThatThrownBy(() -> new Search("a ".repeat(100_000))).hasMessageContaining("more than 256 words");
+        assertThatThrownBy(() -> search("(".repeat(100_000))).hasMessageContaining("nested");
+        assertThatThrownBy(() -> search("a ".repeat(100_000))).hasMessageContaining("more than 256 words");
     }
 
     @Test
     void moreHitsInFewerWordsScoreHigher() {
-        Search search = new Search("oil OR leak");
+        Search search = search("oil OR leak");
         assertThat(search.score("oil leak")).isGreaterThan(search.score("oil oil"));
         assertThat(search.score("oil oil")).isGreaterThan(search.score("oil pan"));
         assertThat(search.score("oil pan")).isGreaterThan(search.score("oil pan under the pole"));
@@ -97,7 +144,7 @@ class SearchTest {
 
     @Test
     void aSnippetMarksTheBestPassageAndEscapesTheRest() {
-        Search search = new Search("\"oil leak\" OR pol* NOT fuse");
+        Search search = search("\"oil leak\" OR pol* NOT fuse");
         assertThat(search.snippet("<b>Öil  leak</b> & fuse on Poles."))
                 .isEqualTo("&lt;b&gt;<mark>Öil  leak</mark>&lt;/b&gt; &amp; fuse on <mark>Poles</mark>.");
         assertThat(search.snippet("pole " + "x ".repeat(40) + "oil leak " + "y ".repeat(40)))

@@ -13,6 +13,7 @@ import io.tidewater.derived.piece.Candidates;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.Slabs;
+import io.tidewater.spi.table.Stemming;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ class SplitTest {
     void randomSearchesOnTheHeapAndOfAMergedSplitEqualBruteForce() throws IOException {
         List<String> texts = new ArrayList<>();
         try (PieceWriter out = writer(true);
-                SplitWriter split = new SplitWriter(out)) {
+                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
             List<Piece> pieces = new ArrayList<>();
             for (int count : List.of(1, 300, 2_500, 40)) {
                 List<String> more = Stream.generate(() -> " " + words(random.nextInt(12)) + " ")
@@ -106,6 +107,10 @@ class SplitTest {
                 "ß",
                 "ﬁ",
                 "变",
+                "ｶ",
+                "ﾞ",
+                "ー",
+                "㈱",
                 "ก",
                 "Σ",
                 "कि",
@@ -135,7 +140,8 @@ class SplitTest {
                     }
                 }
                 for (int row = 0; row < texts.size(); row++) {
-                    assertThat(found.get(row).values()).containsExactlyElementsOf(Words.of(texts.get(row)));
+                    assertThat(found.get(row).values())
+                            .containsExactlyElementsOf(Words.of(texts.get(row), Stemming.NONE));
                     assertThat(Split.of(piece).leastLength(row))
                             .isEqualTo(found.get(row).size());
                 }
@@ -162,7 +168,7 @@ class SplitTest {
         try (Directory files = new ByteBuffersDirectory();
                 PieceWriter old = writer(true);
                 PieceWriter out = writer(true);
-                SplitWriter split = new SplitWriter(out)) {
+                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
             try (IndexWriter lucene = new IndexWriter(files, new IndexWriterConfig().setUseCompoundFile(false))) {
                 for (String text : texts.subList(0, 3)) {
                     lucene.addDocument(List.of(new Field(Split.FIELD, text, words)));
@@ -190,7 +196,7 @@ class SplitTest {
 
     private static void check(Case wanted, List<String> texts, Piece piece) {
         List<Integer> truth = rowsWhere(texts, wanted.truth);
-        Search search = new Search(wanted.search);
+        Search search = new Search(wanted.search, Stemming.NONE);
         assertThat(rowsWhere(texts, search::matches)).as(wanted.search).isEqualTo(truth);
         Candidates hits = Split.of(piece).find(search.toQuery(Split.FIELD));
         int[] rows = new int[texts.size()];
@@ -260,7 +266,7 @@ class SplitTest {
 
     private Piece index(List<String> texts, boolean isForStore) throws IOException {
         try (PieceWriter out = writer(isForStore);
-                SplitWriter split = new SplitWriter(out)) {
+                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
             out.addInOrder(new ColumnBatch(column(texts).bytes()));
             split.add(column(texts));
             split.finish();

@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.plan.Conditions.Condition;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Order;
@@ -29,7 +30,7 @@ record IndexedTable(
                     List<Expr> rest = new ArrayList<>(conjuncts);
                     rest.remove(conjunct);
                     return new IndexedTable(
-                            source, index, conjunct.children().getLast(), rest, Conditions.find(rest, fields));
+                            source, index, conjunct.children().get(1), rest, Conditions.find(rest, fields));
                 }
             }
         }
@@ -40,7 +41,7 @@ record IndexedTable(
             Expr expr, String function, IndexDefinition index, Function<Expr.Name, Optional<Column>> fields) {
         return expr instanceof Expr.Call call
                 && call.name().equals(function)
-                && call.arguments().size() == 2
+                && hasStemming(call, index.stemming())
                 && call.argument(0) instanceof Expr.Name name
                 && fields.apply(name)
                         .filter(field -> field.fieldId() == index.fieldId())
@@ -48,6 +49,14 @@ record IndexedTable(
                 && (call.argument(1) instanceof Expr.Parameter
                         || (call.argument(1) instanceof Expr.Literal literal
                                 && literal.kind() == Expr.Literal.Kind.STRING));
+    }
+
+    private static boolean hasStemming(Expr.Call call, Stemming stemming) {
+        return call.arguments().size() == 2
+                ? stemming == Stemming.NONE
+                : call.arguments().size() == 3
+                        && call.argument(2) instanceof Expr.Literal literal
+                        && literal.text().equalsIgnoreCase(stemming.label());
     }
 
     boolean isAllConditions() {
@@ -58,7 +67,7 @@ record IndexedTable(
     Column rankedColumn(Order key, Function<Expr.Name, Optional<Column>> fields) {
         if (key.descending()
                 && isCall(key.value(), "score", index, fields)
-                && key.value().children().getLast().equals(query)) {
+                && key.value().children().get(1).equals(query)) {
             return fields.apply((Expr.Name) key.value().children().getFirst()).orElseThrow();
         }
         return Optional.of(key.value())

@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
@@ -92,8 +93,12 @@ final class CatalogTables {
     private static @Nullable String indexedColumn(Entry entry) {
         return entry.table().indexes().stream()
                 .filter(index -> index.name().equals(entry.name()))
-                .flatMap(index -> entry.table().schema().find(index.fieldId()).stream())
-                .map(Column::name)
+                .flatMap(index -> entry.table().schema().find(index.fieldId()).stream()
+                        .map(column -> index.stemming() == Stemming.NONE
+                                ? column.name()
+                                : "%s WITH (stemming = '%s')"
+                                        .formatted(
+                                                column.name(), index.stemming().label())))
                 .findFirst()
                 .orElse(null);
     }

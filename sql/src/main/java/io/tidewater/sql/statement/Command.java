@@ -2,6 +2,7 @@ package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.table.Stemming;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,8 @@ public sealed interface Command {
         }
     }
 
-    record CreateIndex(String name, boolean ifNotExists, String table, String column) implements Definition {
+    record CreateIndex(String name, boolean ifNotExists, String table, String column, Stemming stemming)
+            implements Definition {
         @Override
         public String tag() {
             return "CREATE INDEX";

@@ -2,6 +2,7 @@ package io.tidewater.sql.statement;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.table.Stemming;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.Tokens.Token;
 import io.tidewater.sql.tree.SqlErrors;
@@ -119,7 +120,15 @@ public final class CommandParser {
         tokens.expect("(");
         String column = tokens.name("a column's name");
         tokens.expect(")");
-        return ended(new Command.CreateIndex(name, ifNotExists, table, column));
+        Stemming stemming = Stemming.NONE;
+        if (tokens.accept("WITH")) {
+            if (!tokens.accept("( stemming =")) {
+                throw tokens.expected("(stemming = '...'), an index's only option");
+            }
+            stemming = Stemming.named(tokens.take().text());
+            tokens.expect(")");
+        }
+        return ended(new Command.CreateIndex(name, ifNotExists, table, column, stemming));
     }
 
     private Command createTable() {

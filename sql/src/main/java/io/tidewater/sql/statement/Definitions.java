@@ -97,9 +97,12 @@ public final class Definitions {
         Column column = column(table.schema(), command.column());
         require(column.type().equals(ColumnType.TEXT), "Only a TEXT column can have a search index");
         require(
-                table.indexes().stream().noneMatch(index -> index.fieldId() == column.fieldId()),
+                table.indexes().stream()
+                        .noneMatch(
+                                index -> index.fieldId() == column.fieldId() && index.stemming() == command.stemming()),
                 "The column %s has a search index already".formatted(column.name()));
-        IndexDefinition index = new IndexDefinition(id, objectName(command.name()), column.fieldId());
+        IndexDefinition index =
+                new IndexDefinition(id, objectName(command.name()), column.fieldId(), command.stemming());
         return withStages(table, table.views(), plus(table.indexes(), index));
     }
 
