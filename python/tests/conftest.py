@@ -55,8 +55,8 @@ class Cluster:
     def urls(self) -> list[str]:
         return [f"http://{node['http']}" for node in self.record["nodes"]]
 
-    def kill(self, node_id: str) -> None:
-        os.kill(next(node["pid"] for node in self.record["nodes"] if node["id"] == node_id), signal.SIGKILL)
+    def kill(self, node_id: str, how: signal.Signals = signal.SIGKILL) -> None:
+        os.kill(next(node["pid"] for node in self.record["nodes"] if node["id"] == node_id), how)
 
     def set_store_faults(self, **faults: object) -> None:
         assert urllib3.request("PUT", f"{self.record['store']['url']}/_faults", json=faults).status < 300

@@ -49,7 +49,6 @@ def start_spark(record: dict, jars: list[str], java_home: str) -> SparkSession:
         "spark.ui.showConsoleProgress": "false",
         "spark.sql.session.timeZone": "UTC",
         "spark.sql.shuffle.partitions": "2",
-        "spark.sql.catalog.tw.cache-enabled": "false",
         "spark.sql.catalog.tw": "org.apache.iceberg.spark.SparkCatalog",
         **{f"spark.sql.catalog.tw.{name}": value for name, value in catalog.items()},
     }
@@ -88,6 +87,7 @@ def check_reads(spark: SparkSession, ids: list[uuid.UUID]) -> None:
     while missed := [one for one in ids[:10] if count(f"live WHERE id = '{one}'") != 1]:
         print(f"{len(missed)} of 10 UUIDs are missed")
         assert time.monotonic() < deadline
+        spark.sql("REFRESH TABLE tw.default.live")
     for one in ids[:4]:
         assert count(f"live WHERE id < '{one}'") == sum(other < one for other in ids)
         assert count(f"live WHERE id >= '{one}'") == sum(other >= one for other in ids)
@@ -99,6 +99,8 @@ def check_long_job(spark: SparkSession, client: Client, minutes: float) -> None:
     producer = client.producer("live")
     for _ in range(3):
         producer.write([{"n": -1}], "durable")
+    # Spark's cache then keeps this snapshot for as long as it is in use.
+    spark.sql("REFRESH TABLE tw.default.live")
     job = spark.table("tw.default.live")
     expected = sorted(row.n for row in job.select("n").collect())
     first_files = client.query("SELECT * FROM system.files WHERE table_name = 'live'").to_dicts()

@@ -1,51 +1,65 @@
 """The console, in a real browser."""
 
-import os
-import shutil
+import signal
+from contextlib import contextmanager
 
 import pytest
-from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
+from browsing import open_console, paste, run, wait_for_text
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
-QUIET = [
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-]
+RECORD_LABELS = """
+    const fillText = CanvasRenderingContext2D.prototype.fillText;
+    window.labels = [];
+    CanvasRenderingContext2D.prototype.fillText = function (text, ...place) {
+      if (this.canvas.closest("#chart")) labels.push(text);
+      fillText.call(this, text, ...place);
+    };
+"""
 
 
-@pytest.fixture
-def browser(cluster):
-    chromium, driver = shutil.which("chromium"), shutil.which("chromedriver")
-    if not (chromium and driver):
-        assert not os.environ.get("CI"), "CI must have chromium and chromedriver"
-        pytest.skip("chromium and chromedriver are not on the PATH")
-    options = webdriver.ChromeOptions()
-    options.binary_location = chromium
-    for argument in QUIET + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(argument)
-    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as started:
-        started.get(cluster.urls[0])
+@pytest.fixture(scope="module")
+def one_browser(cluster):
+    with open_console(cluster.urls[0]) as started:
+        started.execute_cdp_cmd("Emulation.setTimezoneOverride", {"timezoneId": "America/New_York"})
         yield started
 
 
-def wait_for_text(browser, element_id: str, text: str) -> None:
-    WebDriverWait(browser, 60, ignored_exceptions=[StaleElementReferenceException]).until(
-        lambda _: text in browser.find_element(By.ID, element_id).text
-    )
+@pytest.fixture
+def browser(one_browser):
+    one_browser.refresh()
+    return one_browser
 
 
-def run(browser, sql: str) -> None:
-    editor = browser.find_element(By.ID, "sql")
-    editor.clear()
-    editor.send_keys(sql)
-    browser.find_element(By.CSS_SELECTOR, "#query button").click()
+@contextmanager
+def frozen(cluster, *node_ids: str):
+    for node_id in node_ids:
+        cluster.kill(node_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node_id in node_ids:
+            cluster.kill(node_id, signal.SIGCONT)
+
+
+def text_of(browser, element_id: str) -> str:
+    return browser.find_element(By.ID, element_id).text
+
+
+def choose(browser, table: str) -> None:
+    wait_for_text(browser, "table", table)
+    Select(browser.find_element(By.ID, "table")).select_by_value(table)
+
+
+def legend(browser) -> list[str]:
+    return [label.text for label in browser.find_elements(By.CSS_SELECTOR, "#chart .u-label")][1:]
+
+
+def chart_labels(browser, sql: str) -> list[str]:
+    browser.execute_script(RECORD_LABELS)
+    run(browser, sql)
+    return WebDriverWait(browser, 60).until(lambda _: browser.execute_script("return labels"))
 
 
 def test_stages_nodes_and_a_token_are_shown(browser, client, table):
@@ -54,13 +68,14 @@ def test_stages_nodes_and_a_token_are_shown(browser, client, table):
     ack = client.producer(table).write([{"id": 1}], "durable")
 
     wait_for_text(browser, "summary", "3 of 3 nodes up")
-    wait_for_text(browser, "table", table)
-    Select(browser.find_element(By.ID, "table")).select_by_value(table)
+    choose(browser, table)
     wait_for_text(browser, "stages", f"view:{table}_n")
     browser.find_element(By.ID, "token").send_keys(ack.token)
     wait_for_text(browser, "token-progress", "durable ✓")
     browser.find_element(By.ID, "token").send_keys("x")
     wait_for_text(browser, "token-progress", "damaged")
+    last_two = client.query("SELECT sql FROM system.queries ORDER BY started_at DESC LIMIT 2").to_dicts()
+    assert last_two[1]["sql"].startswith("CREATE MATERIALIZED VIEW")
 
 
 def test_results_keep_their_digits_and_stay_text(browser):
@@ -71,7 +86,95 @@ def test_results_keep_their_digits_and_stay_text(browser):
 
     wait_for_text(browser, "result", "<img src=x>0 9007199254740993")
     assert not browser.find_elements(By.CSS_SELECTOR, "main img, main b")
-    assert len(browser.find_elements(By.CSS_SELECTOR, "#chart rect")) == 4
+    assert legend(browser) == ["big"]
+
+    run(browser, "SELECT [9007199254740993], {'price': [1234567890123456.789::DECIMAL(38, 3)]}")
+    wait_for_text(browser, "result", '[9007199254740993] {"price":[1234567890123456.789]}')
 
     run(browser, "SELEC 1")
     wait_for_text(browser, "query-error", "SELEC")
+
+
+def test_a_late_error_shows_its_message(browser):
+    run(browser, "SELECT CASE WHEN i < 3000000 THEN '1' ELSE 'late' || i END::INTEGER FROM range(3000001) AS t(i)")
+
+    wait_for_text(browser, "query-error", "late3000000")
+    assert not text_of(browser, "result")
+
+
+def test_a_write_is_repeated_only_when_asked(browser, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    paste(browser, "sql", f"INSERT INTO {table} VALUES (1)")
+
+    ActionChains(browser).double_click(browser.find_element(By.ID, "run")).perform()
+    wait_for_text(browser, "query-status", "1 written")
+    browser.find_element(By.ID, "run").click()
+    wait_for_text(browser, "repeat", "has just been run")
+    assert client.query(f"FROM {table}").arrow.num_rows == 1
+
+    browser.find_element(By.ID, "run-again").click()
+    wait_for_text(browser, "query-status", "1 written")
+    assert client.query(f"FROM {table}").arrow.num_rows == 2
+
+
+def test_bars_keep_their_whole_labels(browser):
+    labels = chart_labels(browser, "SELECT 1000 + i AS id, 1000000 + i AS n FROM range(60) AS t(i) ORDER BY i")
+
+    assert {str(1000 + number) for number in range(60)} | {"1,000,000"} <= set(labels)
+
+
+def test_lines_are_in_utc_with_one_for_each_group_and_break_at_gaps(browser):
+    # New York's clocks skip an hour of this night.
+    sql = """SELECT TIMESTAMP '2027-03-14' + i * INTERVAL 1 HOUR AS ts, feeder, i + feeder AS wh
+        FROM range(8) AS t(i), range(2) AS u(feeder) WHERE i <> 5 ORDER BY ALL"""
+
+    labels = chart_labels(browser, sql)
+
+    assert {"00:00", "02:00", "07:00"} <= set(labels) and "08:00" not in labels
+    assert legend(browser) == ["wh, feeder 0", "wh, feeder 1"]
+    points = browser.execute_script(
+        """return import("/console/series.js").then(({ seriesOf }) =>
+             [...seriesOf([{ type: "DATE" }, { name: "n" }], arguments[0]).series[0].points.values()])""",
+        [[f"2027-01-0{day}", value] for day, value in [(1, 1), (2, None), (3, 3), (4, 4), (7, 7)]],
+    )
+    assert points == [1, None, 3, 4, None, 7]
+
+
+def test_nodes_that_hang_are_not_shown_as_well(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 3)")
+    choose(browser, table)
+    wait_for_text(browser, "stages", "caught up")
+
+    with frozen(cluster, "n2", "n3"):
+        wait_for_text(browser, "behind", "durable: 3 of 3 partitions behind; partition")
+        assert text_of(browser, "summary") == "1 of 3 nodes up"
+    wait_for_text(browser, "summary", "3 of 3 nodes up")
+
+    with frozen(cluster, "n1"):
+        run(browser, f"INSERT INTO {table} VALUES (1)")
+        wait_for_text(browser, "trouble", "This node does not answer")
+        assert not text_of(browser, "summary") + text_of(browser, "stages")
+        browser.find_element(By.ID, "cancel").click()
+        wait_for_text(browser, "query-status", "Outcome unknown")
+    cluster.restore()
+
+
+def test_a_durable_token_stays_so_through_a_failover_in_a_store_outage(browser, cluster, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT) WITH (partitions = 3)")
+    for number in range(20):
+        client.wait(client.producer(table, f"p{number}").write([{"id": 1}]), "replicated")
+    cut = client.query(f"FROM {table}").cut
+    client.wait(cut, "durable")
+    leaders = client.query(f"SELECT leader FROM system.partitions WHERE table_name = '{table}'").to_dicts()
+
+    cluster.set_store_faults(down=True)
+    try:
+        cluster.kill(max(row["leader"] for row in leaders))
+        choose(browser, table)
+        WebDriverWait(browser, 60).until(lambda _: "2 of 3 nodes up" in text_of(browser, "summary"))
+        wait_for_text(browser, "behind", "durable: ")
+        browser.find_element(By.ID, "token").send_keys(cut)
+        wait_for_text(browser, "token-progress", "durable ✓")
+    finally:
+        cluster.set_store_faults()
+        cluster.restore()

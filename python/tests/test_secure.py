@@ -7,9 +7,11 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from browsing import open_console, paste, wait_for_text
 from conftest import ROOT, Cluster, free_ports
 from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import ForbiddenError
+from selenium.webdriver.common.by import By
 
 from tidewater import Client, TidewaterError
 
@@ -64,6 +66,24 @@ def test_keys_are_made_used_and_revoked(secure, table):
         secure.run("key revoke", key_id)
         assert code_of(lambda: client.query("SELECT 1")) == "UNAUTHENTICATED"
     assert key_id not in secure.run("key list")
+
+
+def test_the_console_recovers_from_a_badly_pasted_key_and_signs_out(secure):
+    key = (secure.directory / "conf/admin.key").read_text().strip()
+    with open_console(secure.urls[0]) as browser:
+
+        def sign_in(pasted: str) -> None:
+            wait_for_text(browser, "sign-in", "needs an API key")
+            paste(browser, "key", pasted)
+            browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
+            wait_for_text(browser, "sign-out", "Sign out")
+
+        sign_in(key[:9] + "\u2026")
+        sign_in(f"\u201c{key}\u201d\u200b ")
+        wait_for_text(browser, "summary", "3 of 3 nodes up")
+        browser.find_element(By.ID, "sign-out").click()
+        wait_for_text(browser, "sign-in", "needs an API key")
+        assert browser.execute_script("return sessionStorage.length") == 0
 
 
 def test_a_client_needs_tls_the_authority_and_a_key(secure):

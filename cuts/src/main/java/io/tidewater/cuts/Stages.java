@@ -11,6 +11,7 @@ import io.tidewater.cuts.route.Round;
 import io.tidewater.cuts.route.Tables;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
@@ -33,6 +34,7 @@ public final class Stages implements Cuts {
     private final Tables tables;
     private final LeaderRouter router;
     private final CutChooser chooser;
+    private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableMemory> memories = new ConcurrentHashMap<>();
 
@@ -48,6 +50,7 @@ public final class Stages implements Cuts {
         this.tables = tables;
         this.router = router;
         this.executor = timer;
+        this.catalog = sources.catalog();
         this.chooser = new CutChooser(fanout, router, sources.catalog());
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
@@ -146,9 +149,10 @@ public final class Stages implements Cuts {
                     requireAnyRight(access, table.definition());
                     List<Token.Mark> marks = TokenMarks.in(table.definition(), tokens);
                     // The figures come first: a row that is lost after the check would seem passed by any later figure.
+                    long[] committed = catalog.knownBoundary(tableId);
                     return progress(tableId, deadline)
                             .thenCompose(progress -> await(table.definition(), marks, Stage.ACCEPTED.name(), deadline)
-                                    .thenApply(_ -> TokenProgress.of(progress, marks)));
+                                    .thenApply(_ -> TokenProgress.of(progress, committed, marks)));
                 }))
                 .toList();
     }

@@ -74,7 +74,8 @@ public record TableProgress(TablePlacement table, List<OfStage> stages, Floors f
                         definition.id(), stage.positions(), definition.schema().version(), floors)));
     }
 
-    private List<Laggard> behind(OfStage stage) {
+    /** Those without a figure come first, and then the worst. */
+    public List<Laggard> behind(OfStage stage) {
         List<Laggard> laggards = new ArrayList<>();
         for (int partition = 0; partition < stage.positions().length; partition++) {
             String reason = whyBehind(stage, partition);

@@ -1,28 +1,42 @@
 package io.tidewater.cuts;
 
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Watermarks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/**
- * How far some tokens have got in one table.
- *
- * @param waiting by stage, the partitions in which it is not known to have passed them
- */
-public record TokenProgress(String table, Map<String, List<Integer>> waiting) {
-    /** The marks must have been checked against their epochs' ends. */
-    static TokenProgress of(TableProgress progress, List<Token.Mark> marks) {
-        Map<String, List<Integer>> waiting = new LinkedHashMap<>();
-        progress.stages()
-                .forEach(stage -> waiting.put(
-                        stage.stage().name(),
-                        marks.stream()
-                                .filter(mark -> stage.positions()[mark.partition()] < mark.position())
-                                .map(Token.Mark::partition)
-                                .distinct()
-                                .sorted()
-                                .toList()));
-        return new TokenProgress(progress.table().definition().name(), waiting);
+/** How far some tokens have got in one table, by stage. */
+public record TokenProgress(String table, Map<String, OfStage> stages) {
+    /**
+     * @param waiting the partitions in which the stage is not known to have passed the tokens
+     * @param unproven those of them for which it has no figure now
+     */
+    public record OfStage(List<Integer> waiting, List<Integer> unproven) {}
+
+    /**
+     * The marks must have been checked against their epochs' ends.
+     *
+     * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
+     */
+    static TokenProgress of(TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks) {
+        Map<String, OfStage> stages = new LinkedHashMap<>();
+        for (TableProgress.OfStage stage : progress.stages()) {
+            long[] positions = stage.positions();
+            boolean upToDurable = stage.stage().isInLog() || stage.stage().equals(Stage.DURABLE);
+            long[] passed = committed != null && upToDurable ? committed : positions;
+            List<Integer> waiting = marks.stream()
+                    .filter(mark -> Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
+                    .map(Token.Mark::partition)
+                    .distinct()
+                    .sorted()
+                    .toList();
+            List<Integer> unproven = waiting.stream()
+                    .filter(partition -> positions[partition] == Watermarks.UNPROVEN)
+                    .toList();
+            stages.put(stage.stage().name(), new OfStage(waiting, unproven));
+        }
+        return new TokenProgress(progress.table().definition().name(), stages);
     }
 }

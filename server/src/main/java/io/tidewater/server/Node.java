@@ -24,6 +24,7 @@ import io.tidewater.server.api.WriteEndpoints;
 import io.tidewater.server.auth.Gatekeeper;
 import io.tidewater.server.auth.KeyRing;
 import io.tidewater.server.binary.NativeEndpoints;
+import io.tidewater.server.console.ConsoleOverview;
 import io.tidewater.server.console.ConsolePages;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.observe.ClusterTables;
@@ -184,6 +185,7 @@ public final class Node implements AutoCloseable {
         new IcebergEndpoints(services, lake, routes);
         new OperatorEndpoints(self, control, context.metrics(), routes);
         new KeyEndpoints(services, gatekeeper, keys, routes);
+        new ConsoleOverview(services, systemTables, routes);
         ConsolePages.addTo(routes);
 
         own(new PostgresServer(context, own.postgresAddress(), services, gatekeeper, security::servingTls));

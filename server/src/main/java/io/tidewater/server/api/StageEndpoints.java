@@ -47,10 +47,7 @@ public final class StageEndpoints {
         for (var asked :
                 services.stages().progressOf(arguments.tokens("tokens"), exchange.access(), arguments.deadline())) {
             TokenProgress progress = asked.join();
-            ObjectNode stages =
-                    tables.addObject().put("table", progress.table()).putObject("stages");
-            progress.waiting()
-                    .forEach((stage, partitions) -> stages.putObject(stage).putPOJO("waiting", partitions));
+            tables.addObject().put("table", progress.table()).putPOJO("stages", progress.stages());
         }
         Json.send(exchange, 200, body);
     }

@@ -13,6 +13,12 @@ public final class ConsolePages {
     private static final Map<String, String> TYPES =
             Map.of("html", "text/html", "css", "text/css", "js", "text/javascript");
 
+    /** The files of the chart library, which come from its WebJar. */
+    private static final Map<String, String> UPLOT = Map.of("uplot.js", "uPlot.esm.js", "uplot.css", "uPlot.min.css");
+
+    /** The version is the one in the module's POM. */
+    private static final String UPLOT_FOLDER = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
     private ConsolePages() {}
 
     public static void addTo(HttpRoutes routes) {
@@ -21,8 +27,9 @@ public final class ConsolePages {
     }
 
     private static void send(Exchange exchange, String name) throws IOException {
+        String resource = UPLOT.containsKey(name) ? UPLOT_FOLDER + UPLOT.get(name) : name;
         try (InputStream file =
-                name.matches("[a-z]+\\.(html|css|js)") ? ConsolePages.class.getResourceAsStream(name) : null) {
+                name.matches("[a-z]+\\.(html|css|js)") ? ConsolePages.class.getResourceAsStream(resource) : null) {
             if (file == null) {
                 throw new TidewaterException(ErrorCode.NOT_FOUND, "The console has no such file");
             }

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -148,6 +149,12 @@ public final class Exchange {
 
     /** Sends last words and breaks the connection without the final chunk, which every HTTP client reports as an error. */
     void breakOff(byte[] lastWords) {
+        // A browser throws away what it has not yet read from a broken answer, so the console looks for the words
+        // itself.
+        if ("last-line".equals(header("tidewater-late-error"))) {
+            finish(channel.writeAndFlush(new DefaultLastHttpContent(Unpooled.wrappedBuffer(lastWords))));
+            return;
+        }
         channel.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(lastWords)))
                 .awaitUninterruptibly(1, TimeUnit.SECONDS);
         channel.close();

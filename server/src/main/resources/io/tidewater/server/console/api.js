@@ -2,6 +2,9 @@
 
 const KEY_ITEM = "tidewater.key";
 
+/** The node has this long to answer a poll, and the page waits a little longer. */
+const POLL_MILLIS = 3000;
+
 /** A JSON number that a double cannot hold, such as a large BIGINT or a DECIMAL, with its digits kept. */
 export class ExactNumber {
   constructor(digits) {
@@ -19,8 +22,17 @@ export function isNumber(value) {
   return typeof value === "number" || value instanceof ExactNumber;
 }
 
-export function useKey(key) {
-  sessionStorage.setItem(KEY_ITEM, key);
+export function hasKey() {
+  return sessionStorage.getItem(KEY_ITEM) !== null;
+}
+
+/** A key is plain ASCII, so this drops what a paste can bring along, which no header could carry. */
+export function useKey(pasted) {
+  sessionStorage.setItem(KEY_ITEM, pasted.replace(/[^!-~]|["'`]/g, ""));
+}
+
+export function forgetKey() {
+  sessionStorage.removeItem(KEY_ITEM);
 }
 
 function keepDigits(_name, value, context) {
@@ -29,20 +41,37 @@ function keepDigits(_name, value, context) {
     : value;
 }
 
-/** Resolves to the answer. A refusal becomes an Error with the node's `code`. */
+/** Resolves to the answer. A refusal becomes an Error with the node's fields, such as `code` and `outcome`. */
 export async function post(path, body, signal) {
   const key = sessionStorage.getItem(KEY_ITEM);
   const response = await fetch(path, {
     method: "POST",
-    headers: { "Content-Type": "application/json", ...(key && { Authorization: `Bearer ${key}` }) },
+    headers: {
+      "Content-Type": "application/json",
+      "Tidewater-Late-Error": "last-line",
+      ...(key && { Authorization: `Bearer ${key}` }),
+    },
     body: JSON.stringify(body),
     signal,
   });
-  const answer = JSON.parse(await readBounded(response), keepDigits);
+  const text = await readBounded(response);
+  const answer = JSON.parse(text.slice(text.lastIndexOf('\n{"error":') + 1), keepDigits);
   if (answer.error) {
-    throw Object.assign(new Error(answer.error.message), { code: answer.error.code });
+    throw Object.assign(new Error(answer.error.message), answer.error);
   }
   return answer;
+}
+
+/** As `post`, but it gives up on a node that hangs. */
+export function poll(path, body) {
+  return post(path, { ...body, timeout_ms: POLL_MILLIS }, AbortSignal.timeout(POLL_MILLIS + 1000)).catch((error) => {
+    throw isRefusal(error) ? error : new Error("This node does not answer");
+  });
+}
+
+/** Whether the error has a cause to show, and is not just the lack of an answer. */
+export function isRefusal(error) {
+  return typeof error.code === "string";
 }
 
 async function readBounded(response) {
@@ -53,14 +82,9 @@ async function readBounded(response) {
     text += part.value;
     if (text.length > maxLength) {
       await reader.cancel();
-      throw new Error("The result is too large for the console. Add a LIMIT, or use the sql command.");
+      const message = "The result is too large for the console. Add a LIMIT, or use the sql command.";
+      throw Object.assign(new Error(message), { code: "TOO_LARGE" });
     }
   }
   return text;
-}
-
-/** A query's rows as objects. */
-export async function select(sql, ...params) {
-  const { columns, rows } = await post("/v1/sql", { sql, params, timeout_ms: 5000 });
-  return rows.map((row) => Object.fromEntries(columns.map((column, index) => [column.name, row[index]])));
 }

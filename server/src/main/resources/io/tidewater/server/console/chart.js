@@ -1,99 +1,117 @@
-// Draws a result's numeric columns against its first column: lines over times and numbers, and bars over anything else.
+// Draws a result's chart with uPlot. Every label has room for all of its digits.
 
-import { isNumber } from "./api.js";
+import { byId, element } from "./dom.js";
+import { seriesOf } from "./series.js";
+import uPlot from "./uplot.js";
 
-const WIDTH = 1300;
-const HEIGHT = 220;
-const LEFT = 70;
-const TOP = 24;
-const BOTTOM = HEIGHT - 22;
-const COLOURS = ["#14809e", "#e0622b", "#7b5ea7", "#4c9a2a"];
-const MAX_BARS = 60;
-const MAX_POINTS = 20_000;
-const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
+const COLOURS = ["#14809e", "#e0622b", "#7b5ea7", "#4c9a2a", "#c2417f", "#b8950f", "#3f6fd8", "#8a6a4f", "#2bb3a3"];
+const PLOT_HEIGHT = 240;
+const LETTER_WIDTH = 7.5;
+const MAX_LETTERS = 40;
+const DAY = 86_400;
 
-function shape(tag, attributes, ...children) {
-  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) {
-    made.setAttribute(name, value);
+/** Steps in seconds. Ticks are their multiples, so they fall on round times in UTC whatever the browser's zone. */
+const TIME_STEPS = [
+  ...[0.001, 0.01, 0.1, 1, 5, 15, 60, 300, 900, 3600, 10_800, 21_600, 43_200],
+  ...[1, 2, 7, 14, 28, 91, 182, 365, 1461, 3652, 36_524, 365_242, 3_652_425].map((days) => days * DAY),
+];
+
+const plain = new Intl.NumberFormat("en", { maximumSignificantDigits: 15 });
+let shown;
+
+const widthOf = (labels) => LETTER_WIDTH * Math.max(1, ...(labels ?? []).map((label) => label.length));
+
+function timeLabel(seconds, step) {
+  const [day, time] = new Date(Math.round(seconds * 1000)).toISOString().split("T");
+  return step >= DAY ? day : `${time.slice(0, step >= 60 ? 5 : step >= 1 ? 8 : 12)}\n${day}`;
+}
+
+/** The axis along the bottom, and the room that its labels need to the left and right. */
+function bottomAxis({ kind, labels }, width) {
+  if (kind === "times") {
+    const values = (_plot, ticks, _axis, _space, step) => ticks.map((tick) => timeLabel(tick, step));
+    return { margin: 45, axis: { incrs: TIME_STEPS, space: 100, values } };
   }
-  made.append(...children);
-  return made;
-}
-
-function scale(values, from, to) {
-  const low = Math.min(...values);
-  const high = Math.max(...values);
-  return { low, high, at: (value) => from + ((to - from) * (value - low)) / (high - low || 1) };
-}
-
-function lines(rows, series, y, place) {
-  const sorted = rows.filter((row) => Number.isFinite(place(row))).sort((one, other) => place(one) - place(other));
-  const x = scale(sorted.map(place), LEFT, WIDTH - 4);
-  const label = (row, anchor) =>
-    shape("text", { x: x.at(place(row)), y: HEIGHT - 4, "text-anchor": anchor }, String(row[0]));
-  const paths = series.map((column, index) => {
-    const points = sorted
-      .filter((row) => isNumber(row[column]))
-      .map((row) => `${x.at(place(row))},${y.at(row[column])}`);
-    return shape("polyline", { points: points.join(" "), fill: "none", stroke: COLOURS[index], "stroke-width": 2 });
-  });
-  return sorted.length ? [...paths, label(sorted[0], "start"), label(sorted.at(-1), "end")] : [];
-}
-
-function bars(rows, series, y) {
-  const slot = (WIDTH - LEFT) / rows.length;
-  const width = (slot * 0.8) / series.length;
-  return rows.flatMap((row, place) => [
-    shape(
-      "text",
-      { x: LEFT + slot * (place + 0.5), y: HEIGHT - 4, "text-anchor": "middle" },
-      String(row[0]).slice(0, slot / 7),
-    ),
-    ...series.map((column, index) => {
-      const top = y.at(isNumber(row[column]) ? row[column] : 0);
-      const x = LEFT + slot * (place + 0.1) + width * index;
-      return shape("rect", {
-        x,
-        y: Math.min(top, y.at(0)),
-        width,
-        height: Math.abs(y.at(0) - top),
-        fill: COLOURS[index],
-      });
-    }),
-  ]);
-}
-
-/** Returns no element if the result does not suit a chart. */
-export function chart(columns, rows) {
-  const series = [...columns.keys()]
-    .filter((column) => column > 0 && rows.some((row) => isNumber(row[column])))
-    .slice(0, COLOURS.length);
-  const overTime = /^(DATE|TIMESTAMP)/.test(columns[0]?.type);
-  const asLines = overTime || (rows.length > MAX_BARS && isNumber(rows[0][0]));
-  if (rows.length < 2 || rows.length > (asLines ? MAX_POINTS : MAX_BARS) || !series.length) {
-    return [];
+  if (kind === "numbers") {
+    const room = widthOf([...labels.keys()].map(plain.format)) + 30;
+    return { margin: room / 2, axis: { space: room, values: (_plot, ticks) => ticks.map(plain.format) } };
   }
-  const values = rows.flatMap((row) => series.map((column) => row[column])).filter(isNumber);
-  const y = scale(asLines ? values : [0, ...values], BOTTOM, TOP);
-  const grid = [y.low, (y.low + y.high) / 2, y.high].flatMap((value) => [
-    shape("line", { class: "grid", x1: LEFT, x2: WIDTH, y1: y.at(value), y2: y.at(value) }),
-    shape("text", { x: LEFT - 8, y: y.at(value) + 4, "text-anchor": "end" }, brief.format(value)),
-  ]);
-  const legend = series.flatMap((column, index) => [
-    shape("rect", { x: LEFT + 180 * index, y: 2, width: 10, height: 10, fill: COLOURS[index] }),
-    shape("text", { x: LEFT + 180 * index + 15, y: 11 }, columns[column].name),
-  ]);
-  const marks = asLines
-    ? lines(rows, series, y, (row) => (overTime ? Date.parse(row[0]) : Number(row[0] ?? Number.NaN)))
-    : bars(rows, series, y);
-  return [
-    shape(
-      "svg",
-      { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": "Chart of the result" },
-      ...grid,
-      ...legend,
-      ...marks,
-    ),
-  ];
+  const names = [...labels.values()].map((name) =>
+    name.length > MAX_LETTERS ? `${name.slice(0, MAX_LETTERS)}…` : name,
+  );
+  const upright = widthOf(names) > (0.85 * width) / names.length;
+  const axis = { splits: () => [...labels.keys()], values: () => names, space: 1, grid: { show: false } };
+  return { margin: 10, axis: { ...axis, rotate: upright ? 90 : 0, size: upright ? widthOf(names) + 25 : 35 } };
 }
+
+/** The points that no line touches, which would otherwise not show. */
+function lonePoints(plot, index) {
+  const values = plot.data[index];
+  const given = [...values.keys()].filter((at) => values[at] !== undefined);
+  const has = (place) => typeof values[given[place]] === "number";
+  return given.filter((_, place) => has(place) && !has(place - 1) && !has(place + 1));
+}
+
+function draw(chart, series, box) {
+  const isBars = chart.kind === "bars";
+  const places = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((one, other) => one - other);
+  const { axis, margin } = bottomAxis(chart, box.clientWidth);
+  const look = { stroke: "#7d8f9b", grid: { stroke: "#7d8f9b33", width: 1 }, ticks: { show: false } };
+  // To uPlot, null is a gap, and undefined is a place that belongs to another series.
+  const absent = isBars ? null : undefined;
+  const numberAt = (points, place) => (points.has(place) ? points.get(place) : absent);
+  const data = series.map(({ points }) =>
+    places.map((place) => numberAt(points, place)).map((value) => value && Number(value)),
+  );
+  const options = {
+    width: box.clientWidth,
+    height: PLOT_HEIGHT + (axis.size ?? 50),
+    padding: [12, margin, 0, margin],
+    scales: {
+      x: { time: false, ...(isBars && { range: [-0.5, chart.labels.size - 0.5] }) },
+      y: isBars ? { range: (_plot, low, high) => uPlot.rangeNum(Math.min(0, low), Math.max(0, high), 0.1, true) } : {},
+    },
+    cursor: { drag: { x: !isBars } },
+    axes: [
+      { ...look, ...axis },
+      { ...look, values: (_plot, ticks) => ticks.map(plain.format), size: (_plot, labels) => widthOf(labels) + 15 },
+    ],
+    series: [
+      {
+        label: chart.kind === "times" ? "UTC" : "at",
+        value: (_plot, place) => (place !== null && chart.labels.get(isBars ? Math.round(place) : place)) || "–",
+      },
+      ...series.map(({ label, points }, index) => ({
+        label,
+        stroke: COLOURS[index],
+        value: (_plot, _value, _series, at) =>
+          String((isBars ? [...points.values()][Math.round(places[at])] : points.get(places[at])) ?? "–"),
+        ...(isBars
+          ? { fill: COLOURS[index], width: 0, paths: uPlot.paths.bars({ size: [0.8] }), points: { show: false } }
+          : { width: 2, points: { filter: lonePoints, fill: COLOURS[index] } }),
+      })),
+    ],
+  };
+  return new uPlot(options, [places, ...data], box);
+}
+
+export function clearChart() {
+  shown?.destroy();
+  shown = undefined;
+  byId("chart").replaceChildren();
+}
+
+export function showChart(columns, rows) {
+  const chart = seriesOf(columns, rows);
+  const box = byId("chart");
+  if (chart.series.length) {
+    shown = draw(chart, chart.series.slice(0, COLOURS.length), box);
+  }
+  if (chart.series.length > COLOURS.length) {
+    box.append(element("p", "", `The chart shows the first ${COLOURS.length} of ${chart.series.length} series.`));
+  }
+}
+
+new ResizeObserver(() => shown?.setSize({ width: byId("chart").clientWidth, height: shown.height })).observe(
+  byId("chart"),
+);

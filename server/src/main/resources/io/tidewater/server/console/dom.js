@@ -11,20 +11,28 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+/** As JSON, but with every digit of the numbers inside. */
+function jsonOf(value) {
+  if (isNumber(value)) {
+    return String(value);
+  }
+  if (Array.isArray(value)) {
+    return `[${value.map(jsonOf)}]`;
+  }
+  return value && typeof value === "object"
+    ? `{${Object.entries(value).map(([name, inner]) => `${JSON.stringify(name)}:${jsonOf(inner)}`)}}`
+    : JSON.stringify(value);
+}
+
+export function textOf(value) {
+  return typeof value === "string" ? value : jsonOf(value);
+}
+
 function cell(value) {
   if (value === null) {
     return element("td", "null", "null");
   }
-  if (isNumber(value)) {
-    return element("td", "number", String(value));
-  }
-  return element(
-    "td",
-    "",
-    typeof value === "object"
-      ? JSON.stringify(value, (_, inner) => (isNumber(inner) ? Number(inner) : inner))
-      : String(value),
-  );
+  return element("td", isNumber(value) ? "number" : "", textOf(value));
 }
 
 export function table(names, rows) {

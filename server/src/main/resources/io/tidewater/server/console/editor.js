@@ -1,16 +1,27 @@
-// The SQL box. Running a statement cancels the one before it.
+// The SQL box. It runs one statement at a time, and repeats one that changes something only when asked to.
 
-import { post } from "./api.js";
-import { chart } from "./chart.js";
+import { isRefusal, post } from "./api.js";
+import { clearChart, showChart } from "./chart.js";
 import { byId, duration, table } from "./dom.js";
 
 const MAX_SHOWN_ROWS = 1000;
-let running = new AbortController();
+const COMMENTS = /--.*|\/\*[\s\S]*?\*\//g;
+const READS = /^[\s(]*(select|from|with|values|explain|describe|show)\b/i;
+const MAY_HAVE_RUN = ["TIMEOUT", "UNAVAILABLE", "INTERNAL"];
+
+let running;
+
+/** The last statement, if it has changed something or may have. */
+let applied;
+
+function showWritten({ level, token }, text) {
+  byId("query-status").textContent = `${text}, ${level}`;
+  byId("token").value = token;
+}
 
 function show(answer, millis) {
   if (answer.token) {
-    byId("query-status").textContent = `${answer.rows} written, ${answer.level}, in ${duration(millis)}`;
-    byId("token").value = answer.token;
+    showWritten(answer, `${answer.rows} written in ${duration(millis)}`);
     return;
   }
   const { columns, rows } = answer;
@@ -18,30 +29,75 @@ function show(answer, millis) {
   byId("query-status").textContent = columns.length
     ? `${rows.length} ${rows.length === 1 ? "row" : "rows"} in ${duration(millis)}${shown}`
     : `Done in ${duration(millis)}`;
-  byId("chart").append(...chart(columns, rows));
   byId("result").append(
     table(
       columns.map((column) => column.name),
       rows.slice(0, MAX_SHOWN_ROWS),
     ),
   );
+  showChart(columns, rows);
+}
+
+/** Returns whether the statement may have changed something all the same. */
+function showFailure(error, changes) {
+  const cause = isRefusal(error) ? error.message : running.signal.aborted ? "Cancelled" : "This node does not answer";
+  const unsettled = changes && (!isRefusal(error) || MAY_HAVE_RUN.includes(error.code));
+  const outcome = error.outcome ?? (unsettled ? "unknown" : "not_written");
+  if (outcome === "written") {
+    showWritten(error, "Written");
+  } else {
+    byId("query-status").textContent =
+      outcome === "unknown"
+        ? "Outcome unknown: it may have been applied, or still be. Check before you repeat it."
+        : "";
+  }
+  byId("query-error").textContent = cause;
+  return outcome !== "not_written";
+}
+
+function setRunning(controller) {
+  running = controller;
+  byId("run").disabled = Boolean(running);
+  byId("cancel").hidden = !running;
+  byId("repeat").hidden = true;
 }
 
 export async function runQuery() {
-  running.abort();
-  running = new AbortController();
-  const { signal } = running;
-  for (const id of ["query-error", "chart", "result"]) {
-    byId(id).replaceChildren();
+  const sql = byId("sql").value;
+  if (running) {
+    return;
   }
+  if (sql.trim() === applied) {
+    byId("repeat").hidden = false;
+    return;
+  }
+  const changes = !READS.test(sql.replace(COMMENTS, " "));
+  setRunning(new AbortController());
+  clearChart();
+  byId("query-error").replaceChildren();
+  byId("result").replaceChildren();
   byId("query-status").textContent = "Running…";
   const start = performance.now();
   try {
-    show(await post("/v1/sql", { sql: byId("sql").value, timeout_ms: 300_000 }, signal), performance.now() - start);
-  } catch (error) {
-    if (!signal.aborted) {
-      byId("query-status").textContent = "";
-      byId("query-error").textContent = error.message;
-    }
+    await post("/v1/sql", { sql, timeout_ms: 300_000 }, running.signal).then(
+      (answer) => {
+        applied = answer.token || !answer.columns.length ? sql.trim() : undefined;
+        show(answer, performance.now() - start);
+      },
+      (error) => {
+        applied = showFailure(error, changes) ? sql.trim() : undefined;
+      },
+    );
+  } finally {
+    setRunning(undefined);
   }
+}
+
+export function repeatQuery() {
+  applied = undefined;
+  runQuery();
+}
+
+export function cancelQuery() {
+  running?.abort();
 }

@@ -1,22 +1,45 @@
-import { useKey } from "./api.js";
+import { forgetKey, hasKey, poll, useKey } from "./api.js";
 import { byId } from "./dom.js";
-import { runQuery } from "./editor.js";
-import { refreshNodes } from "./nodes.js";
-import { drawLegend, refreshStages } from "./stages.js";
+import { cancelQuery, repeatQuery, runQuery } from "./editor.js";
+import { showNodes } from "./nodes.js";
+import { drawLegend, showStages } from "./stages.js";
 import { refreshToken } from "./token.js";
 
 const REFRESH_MILLIS = 1000;
 
-async function refresh() {
+/** Figures that cannot be renewed are taken down, so that none passes for current. */
+function clearFigures() {
+  for (const id of ["summary", "nodes", "stages", "behind"]) {
+    byId(id).replaceChildren();
+  }
+}
+
+async function refreshOverview() {
+  const table = byId("table").value;
   try {
-    if (!document.hidden) {
-      await Promise.all([refreshNodes(), refreshStages(), refreshToken()]);
+    const overview = await poll("/console/data/overview", { table });
+    showNodes(overview.nodes);
+    if (table === byId("table").value) {
+      showStages(overview);
     }
     byId("trouble").textContent = "";
     byId("sign-in").hidden = true;
   } catch (error) {
-    byId("trouble").textContent = error.code ? error.message : "This node does not answer";
-    byId("sign-in").hidden = error.code !== "UNAUTHENTICATED";
+    clearFigures();
+    byId("trouble").textContent = error.message;
+    if (error.code === "UNAUTHENTICATED") {
+      byId("sign-in").hidden = false;
+    }
+  }
+  byId("sign-out").hidden = !hasKey();
+}
+
+async function refresh() {
+  if (document.hidden) {
+    clearFigures();
+    byId("token-progress").replaceChildren();
+  } else {
+    await Promise.all([refreshOverview(), refreshToken()]);
   }
   setTimeout(refresh, REFRESH_MILLIS);
 }
@@ -28,14 +51,27 @@ function onSubmit(id, action) {
   });
 }
 
-onSubmit("sign-in", () => useKey(byId("key").value.trim()));
+onSubmit("sign-in", () => {
+  useKey(byId("key").value);
+  byId("key").value = "";
+});
+byId("sign-out").addEventListener("click", () => {
+  forgetKey();
+  location.reload();
+});
 onSubmit("query", runQuery);
+byId("run-again").addEventListener("click", repeatQuery);
+byId("cancel").addEventListener("click", cancelQuery);
 byId("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-    byId("query").requestSubmit();
+    runQuery();
   }
 });
 byId("token").addEventListener("input", refreshToken);
-byId("table").addEventListener("change", refreshStages);
+byId("table").addEventListener("change", () => {
+  byId("stages").replaceChildren();
+  byId("behind").replaceChildren();
+  refreshOverview();
+});
 drawLegend();
 refresh();

@@ -1,18 +1,20 @@
 // Each stage of the chosen table, with one square for each partition, coloured by its lag.
 
-import { select } from "./api.js";
 import { byId, duration, element } from "./dom.js";
 
 const FIRST_STAGES = ["accepted", "replicated", "queryable", "durable"];
 const UNPROVEN = -1;
 const SHADES = [
   { upTo: UNPROVEN, colour: "#7a7f87", label: "no figure" },
-  { upTo: 250, colour: "#bfe3ec", label: "under 250 ms" },
-  { upTo: 2000, colour: "#5fb4cc", label: "2 s" },
+  { upTo: 250, colour: "#bfe3ec", ink: "#15232d", label: "under 250 ms" },
+  { upTo: 2000, colour: "#5fb4cc", ink: "#15232d", label: "2 s" },
   { upTo: 30_000, colour: "#14809e", label: "30 s" },
   { upTo: Number.POSITIVE_INFINITY, colour: "#e0622b", label: "more" },
 ];
 const MAP_WIDTH = 600;
+const MIN_NUMBERED_SIDE = 36;
+const MAX_REASONS = 4;
+const MAX_NAMED = 20;
 
 export function drawLegend() {
   for (const shade of SHADES) {
@@ -31,9 +33,16 @@ function lagMap(lags) {
   });
   const pen = canvas.getContext("2d");
   const side = size - Math.floor(size / 8);
+  Object.assign(pen, { font: `${Math.min(28, side / 2)}px sans-serif`, textAlign: "center", textBaseline: "middle" });
   lags.forEach((lag, partition) => {
-    pen.fillStyle = SHADES.find((shade) => lag <= shade.upTo).colour;
-    pen.fillRect((partition % across) * size, Math.floor(partition / across) * size, side, side);
+    const shade = SHADES.find(({ upTo }) => lag <= upTo);
+    const [left, top] = [(partition % across) * size, Math.floor(partition / across) * size];
+    pen.fillStyle = shade.colour;
+    pen.fillRect(left, top, side, side);
+    if (side >= MIN_NUMBERED_SIDE) {
+      pen.fillStyle = shade.ink ?? "#ffffff";
+      pen.fillText(String(partition), left + side / 2, top + side / 2);
+    }
   });
   canvas.addEventListener("mousemove", (event) => {
     const scale = canvas.width / canvas.clientWidth / size;
@@ -55,34 +64,39 @@ function rank(stage) {
   return FIRST_STAGES.includes(stage) ? FIRST_STAGES.indexOf(stage) : FIRST_STAGES.length;
 }
 
-export async function refreshStages() {
-  const names = (await select("SELECT DISTINCT table_name FROM system.partitions ORDER BY 1")).map(
-    (row) => row.table_name,
-  );
+/** Names the worst partitions, under their reasons. */
+function laggardText({ lags, late, behind }) {
+  const reasons = [...Map.groupBy(behind, ({ reason }) => reason)].slice(0, MAX_REASONS).map(([reason, laggards]) => {
+    const named = laggards.slice(0, MAX_NAMED).map(({ partition }) => partition);
+    return { reason, named: named.sort((one, other) => one - other) };
+  });
+  const others = late - reasons.flatMap(({ named }) => named).length;
+  const lines = [
+    ...reasons.map(
+      ({ reason, named }) => `${named.length > 1 ? "partitions" : "partition"} ${named.join(", ")}: ${reason}`,
+    ),
+    ...(others ? [`and ${others} more`] : []),
+  ];
+  return `${late} of ${lags.length} partitions behind; ${lines.join("; ")}`;
+}
+
+export function showStages({ tables, table, stages }) {
   const chooser = byId("table");
-  if (names.join("\n") !== [...chooser.options].map((option) => option.value).join("\n")) {
-    const chosen = chooser.value;
-    chooser.replaceChildren(...names.map((name) => new Option(name, name, false, name === chosen)));
+  if (tables.join("\n") !== [...chooser.options].map((option) => option.value).join("\n")) {
+    chooser.replaceChildren(...tables.map((name) => new Option(name, name, false, name === table)));
   }
-  if (!names.length) {
+  if (!tables.length) {
     byId("stages").replaceChildren(element("p", "", "There are no tables yet. Create one in the SQL box below."));
     byId("behind").replaceChildren();
     return;
   }
-  const stages = await select(
-    `SELECT stage, list(CASE WHEN position IS NULL THEN ${UNPROVEN} ELSE lag_ms END ORDER BY partition_id) AS lags,
-            count(*) FILTER (behind) AS late, arg_max(partition_id, lag_ms) FILTER (behind) AS worst,
-            arg_max(reason, lag_ms) FILTER (behind) AS reason
-       FROM system.watermarks WHERE table_name = $1 GROUP BY stage ORDER BY stage`,
-    chooser.value,
-  );
   stages.sort((one, other) => rank(one.stage) - rank(other.stage));
   byId("stages").replaceChildren(...stages.map(stageCard));
+  const alike = Map.groupBy(
+    stages.filter(({ late }) => late > 0),
+    laggardText,
+  );
   byId("behind").replaceChildren(
-    ...stages
-      .filter(({ late }) => late > 0)
-      .map(({ stage, late, worst, reason }) =>
-        element("li", "", `${stage}: ${late} behind, worst is partition ${worst}: ${reason}`),
-      ),
+    ...[...alike].map(([text, some]) => element("li", "", `${some.map(({ stage }) => stage).join(", ")}: ${text}`)),
   );
 }

@@ -1,19 +1,23 @@
 // How far the pasted token has got.
 
-import { post } from "./api.js";
+import { poll } from "./api.js";
 import { byId, element } from "./dom.js";
 
+function step([name, { waiting, unproven }]) {
+  if (!waiting.length) {
+    return element("span", "step reached", `${name} ✓`);
+  }
+  return element("span", "step", `${name}: ${unproven.length < waiting.length ? "waiting" : "unknown"}`);
+}
+
 function tableSteps({ table, stages }) {
-  const steps = Object.entries(stages).map(([name, { waiting }]) =>
-    element("span", waiting.length ? "step" : "step reached", waiting.length ? `${name}: waiting` : `${name} ✓`),
-  );
-  return element("div", "", ...steps, element("p", "", `in table ${table}`));
+  return element("div", "", ...Object.entries(stages).map(step), element("p", "", `in table ${table}`));
 }
 
 export async function refreshToken() {
   const token = byId("token").value.trim();
   const shown = token
-    ? await post("/v1/progress", { tokens: [token], timeout_ms: 2000 }).then(
+    ? await poll("/v1/progress", { tokens: [token] }).then(
         ({ tables }) => tables.map(tableSteps),
         (error) => [element("p", "error", error.message)],
       )

@@ -1,0 +1,82 @@
+// Decides what a chart of a result shows: lines over times and numbers, and bars over anything else.
+
+import { isNumber } from "./api.js";
+import { textOf } from "./dom.js";
+
+const MAX_BARS = 60;
+const MAX_ROWS = 20_000;
+
+/** A time without an offset is UTC, as everywhere in Tidewater, and not the browser's time. */
+function secondsOf(time) {
+  return Date.parse(/T[\d:.]+$/.test(time) ? `${time}Z` : time) / 1000;
+}
+
+function numericColumns(columns, rows, from) {
+  return [...columns.keys()].filter((column) => column >= from && rows.some((row) => isNumber(row[column])));
+}
+
+/** Adds a place in each hole of a regular series, where the lines then break. */
+function withHoles(places) {
+  const steps = places.slice(1).map((place, index) => place - places[index]);
+  const least = Math.min(...steps);
+  const isHole = (step) => step > 1.5 * least;
+  return steps.filter(isHole).length * 2 < steps.length
+    ? places.flatMap((place, index) => (isHole(steps[index]) ? [place, place + least] : [place]))
+    : places;
+}
+
+/** Where a place has several rows, the next columns name the lines, as many as it takes to tell those rows apart. */
+function lines(columns, allRows, placeOf) {
+  const rows = allRows.filter((row) => row[0] !== null && Number.isFinite(placeOf(row)));
+  const firstValue = [...columns.keys()].find(
+    (count) => count && new Set(rows.map((row) => textOf(row.slice(0, count)))).size === rows.length,
+  );
+  if (!firstValue || !rows.length) {
+    return { series: [] };
+  }
+  const values = numericColumns(columns, rows, firstValue);
+  const series = [...Map.groupBy(rows, (row) => textOf(row.slice(1, firstValue))).values()].flatMap((group) => {
+    const names = group[0].slice(1, firstValue).map((name, index) => `${columns[index + 1].name} ${textOf(name)}`);
+    return values.map((column) => ({
+      label: [columns[column].name, ...names].join(", "),
+      points: new Map([
+        ...withHoles(group.map(placeOf).sort((one, other) => one - other)).map((place) => [place, null]),
+        ...group.map((row) => [placeOf(row), isNumber(row[column]) ? row[column] : null]),
+      ]),
+    }));
+  });
+  return { series, labels: new Map(rows.map((row) => [placeOf(row), textOf(row[0])])) };
+}
+
+/** Each row has a slot for each bar, and an empty one after them. */
+function bars(columns, rows) {
+  const values = numericColumns(columns, rows, 1);
+  const named = [...columns.keys()].filter((column) => !values.includes(column));
+  const series = values.map((column, slot) => ({
+    label: columns[column].name,
+    points: new Map(
+      rows.map((row, index) => [
+        index + (slot - (values.length - 1) / 2) / (values.length + 1),
+        isNumber(row[column]) ? row[column] : null,
+      ]),
+    ),
+  }));
+  return { series, labels: new Map(rows.map((row, index) => [index, named.map((at) => textOf(row[at])).join(", ")])) };
+}
+
+/**
+ * Gives `kind`, the `labels` of the places along the bottom, and `series`, each with a `label` and its `points` by place.
+ * There are no series if the result does not suit a chart.
+ */
+export function seriesOf(columns, rows) {
+  if (rows.length < 2 || rows.length > MAX_ROWS) {
+    return { series: [] };
+  }
+  if (/^(DATE|TIMESTAMP[^[]*)$/.test(columns[0].type)) {
+    return { kind: "times", ...lines(columns, rows, (row) => secondsOf(row[0])) };
+  }
+  if (rows.length <= MAX_BARS) {
+    return { kind: "bars", ...bars(columns, rows) };
+  }
+  return { kind: "numbers", ...lines(columns, rows, (row) => (isNumber(row[0]) ? Number(row[0]) : Number.NaN)) };
+}
