@@ -36,3 +36,8 @@ groups:
         expr: increase(tidewater_cache_damaged_bytes_total[1h]) > 0
         annotations:
           summary: Cached bytes failed their checksum and were fetched again. The disk may be failing.
+      - alert: TidewaterBackgroundWorkFailing
+        expr: tidewater_background_failing > 0
+        for: 2m
+        annotations:
+          summary: Uploads, commits, deletions or other background work keep failing. system.failures says which, and why.

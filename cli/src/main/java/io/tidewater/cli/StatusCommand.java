@@ -7,7 +7,9 @@ import java.io.InputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "status", description = "Show the nodes, their headroom, and each stage's lag.")
+@Command(
+        name = "status",
+        description = "Show the nodes, their headroom, each stage's lag, and work that keeps failing.")
 final class StatusCommand extends Subcommand {
     private static final long TIMEOUT_MILLIS = 10_000;
     private static final String NODES = """
@@ -19,6 +21,10 @@ final class StatusCommand extends Subcommand {
             SELECT table_name AS "table", stage, max(lag_ms) AS lag_ms,
               count(*) FILTER (behind) AS partitions_behind, coalesce(arg_max(reason, lag_ms), '') AS reason
             FROM system.watermarks GROUP BY 1, 2 ORDER BY 1, 3, 2""";
+
+    private static final String FAILURES = """
+            SELECT node_id AS node, table_name AS "table", task AS failing_task, failing_seconds AS for_s, error
+            FROM system.failures ORDER BY failing_seconds DESC, 1, 2, 3 LIMIT 20""";
 
     @Mixin
     private ClusterOptions cluster;
@@ -33,6 +39,10 @@ final class StatusCommand extends Subcommand {
         print(api, NODES);
         out().println();
         print(api, LAG);
+        if (!api.post("/v1/sql", Api.object().put("sql", FAILURES)).path("rows").isEmpty()) {
+            out().println();
+            print(api, FAILURES);
+        }
         return 0;
     }
 

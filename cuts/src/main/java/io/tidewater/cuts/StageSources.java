@@ -18,6 +18,8 @@ public record StageSources(
         long[] boundary = catalog.knownBoundary(tableId);
         return boundary == null
                 ? null
-                : new DerivedStages.Progress(boundary, storeKnownDown.getAsBoolean() ? "the object store is down" : "");
+                : new DerivedStages.Progress(
+                        boundary,
+                        storeKnownDown.getAsBoolean() ? "the object store is down" : catalog.sealingError(tableId));
     }
 }

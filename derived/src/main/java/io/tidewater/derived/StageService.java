@@ -5,7 +5,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.DerivationState;
 import io.tidewater.derived.build.Keeper;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -25,6 +24,8 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -51,12 +51,12 @@ public final class StageService implements DerivedStages, AutoCloseable {
 
     private final Neighbours parts;
     private final Function<TableDefinition, List<PieceKind.Binding>> bindings;
-    private final Workers workers = new Workers();
+    private final Workers workers;
     private final Keeper.Shared shared;
     private final PieceReader reader;
     private final Sweeper sweeper;
-    private final Duty sweeping;
-    private final Duty trimming;
+    private final Task sweeping;
+    private final Task trimming;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
     private volatile Map<Long, Table> tables = Map.of();
@@ -68,15 +68,23 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public StageService(Neighbours parts, Function<TableDefinition, List<PieceKind.Binding>> bindings) {
         this.parts = parts;
         this.bindings = bindings;
-        Semaphore largeMerges = new Semaphore(Math.max(1, parts.node().cores() / 4), true);
+        this.workers = new Workers(parts.node());
+        Background background = parts.node().background();
+
         Slabs slabs = new Slabs(parts.node().memoryBytes() / MEMORY_DIVISOR);
-        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, largeMerges);
-        this.trimming =
-                new Duty("Freeing the memory of pieces", workers, TRIM_MILLIS, () -> slabs.trim() ? 0 : Duty.SLEEP);
+        this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, workers);
+        this.trimming = background
+                .task(
+                        "Freeing the memory of pieces",
+                        Background.NO_TABLE,
+                        workers.shortening,
+                        () -> slabs.trim() ? 0 : Task.SLEEP)
+                .atMostEvery(TRIM_MILLIS);
         this.reader = new PieceReader(parts, this::find);
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
-        this.sweeping = new Duty("Deleting dropped views and indexes", workers, 0, sweeper);
+        this.sweeping =
+                background.task("Deleting dropped views and indexes", Background.NO_TABLE, workers.waiting, sweeper);
     }
 
     /** Begins to serve and to follow the cluster. It does not wait. */

@@ -6,9 +6,9 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.seal.TableSealer;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.task.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class LakeCatalog implements Catalog {
     private final NodeCatalog versions;
     private final TableRoles roles;
-    private final Tasks tasks;
+    private final Threads threads;
 
-    LakeCatalog(NodeCatalog versions, TableRoles roles, Tasks tasks) {
+    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads) {
         this.versions = versions;
         this.roles = roles;
-        this.tasks = tasks;
+        this.threads = threads;
     }
 
     @Override
@@ -34,7 +34,7 @@ final class LakeCatalog implements Catalog {
     @Override
     public CompletableFuture<TableVersion> pinCurrent(long tableId, Deadline deadline) {
         CompletableFuture<TableVersion> answer = new CompletableFuture<>();
-        tasks.supply(() -> versions.pinCurrent(tableId, deadline)).whenComplete((pinned, failure) -> {
+        threads.supply(() -> versions.pinCurrent(tableId, deadline)).whenComplete((pinned, failure) -> {
             if (failure != null) {
                 answer.completeExceptionally(TidewaterException.from(failure));
             } else if (!answer.complete(pinned)) {
@@ -69,6 +69,11 @@ final class LakeCatalog implements Catalog {
     @Override
     public void onVersion(LongConsumer listener) {
         versions.onVersion(listener);
+    }
+
+    @Override
+    public String sealingError(long tableId) {
+        return roles.sealingError(tableId);
     }
 
     @Override

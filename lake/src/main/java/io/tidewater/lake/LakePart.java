@@ -15,7 +15,6 @@ import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.upkeep.Clocks;
 import io.tidewater.lake.upkeep.Janitor;
 import io.tidewater.lake.upkeep.MergeWorker;
@@ -30,6 +29,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,7 +40,7 @@ public final class LakePart implements AutoCloseable {
     /** Iceberg's table metadata, and where it is stored. */
     public record Metadata(String location, String json) {}
 
-    private final Tasks tasks = new Tasks();
+    private final Threads threads = Threads.virtual("lake");
     private final ObjectStore store;
     private final NodeCatalog versions;
     private final Lender lender;
@@ -65,15 +65,15 @@ public final class LakePart implements AutoCloseable {
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
         this.versions = new NodeCatalog(
-                new TableStore(store), cache, tasks, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
+                new TableStore(store), cache, threads, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, uploader);
         Clocks.serve(node.peers());
-        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, tasks, sealWriter::isBehind);
-        this.roles =
-                new TableRoles(new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, tasks));
-        this.janitor = new Janitor(node, cluster, store, settings, tasks);
-        this.catalog = new LakeCatalog(versions, roles, tasks);
+        this.mergeWorker = new MergeWorker(node, cache, parquet, uploader, settings, threads, sealWriter::isBehind);
+        this.roles = new TableRoles(
+                new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
+        this.janitor = new Janitor(node, cluster, store, settings, threads);
+        this.catalog = new LakeCatalog(versions, roles, threads);
         this.durableTables = new StoredTables(cluster, node.peers(), versions, settings, janitor::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
@@ -88,7 +88,7 @@ public final class LakePart implements AutoCloseable {
             ParquetFiles parquet) {
         LakePart part = new LakePart(node, cluster, store, cache, source, parquet);
         VersionTracker.serve(node.peers(), part.versions);
-        PeerPlanners.serve(node, part.versions, part.tasks);
+        PeerPlanners.serve(node, part.versions, part.threads);
         node.peers()
                 .fanout()
                 .serve(
@@ -143,7 +143,7 @@ public final class LakePart implements AutoCloseable {
     public void close() {
         janitor.close();
         roles.close();
-        tasks.close();
+        threads.close();
         sealWriter.close();
         mergeWorker.close();
     }

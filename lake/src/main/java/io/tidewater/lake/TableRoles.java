@@ -67,6 +67,12 @@ final class TableRoles implements AutoCloseable {
         }
     }
 
+    /** What keeps this node's rows of a table from becoming durable, or empty. */
+    String sealingError(long tableId) {
+        Attendance table = tables.get(tableId);
+        return table == null ? "" : table.sealer().error();
+    }
+
     synchronized void update(ClusterState state) {
         if (closed) {
             return;
@@ -101,7 +107,7 @@ final class TableRoles implements AutoCloseable {
                     tableId,
                     _ -> new Attendance(
                             state.incarnation(),
-                            new VersionTracker(tableId, node, services.catalog(), state, services.tasks()),
+                            new VersionTracker(tableId, node, services.catalog(), state, services.threads()),
                             new TableSealer(services, tableId, state.incarnation())));
             table.follower().update(state);
             table.sealer().wake();
@@ -117,10 +123,10 @@ final class TableRoles implements AutoCloseable {
                 incarnation,
                 new TableWriter(tableId, services.catalog(), settings, incarnation, placement.committerTerm()),
                 result -> garbage.add(result.retired(), result.version()),
-                node.metrics(),
-                services.tasks());
+                node,
+                services.threads());
         CommitterTerm duty = new CommitterTerm(
-                tableId, node, services.cluster(), services.catalog(), committer, settings, services.tasks());
+                tableId, node, services.cluster(), services.catalog(), committer, settings, services.threads());
         return new Office(incarnation, placement.committerTerm(), committer, new Upkeep(duty, garbage));
     }
 

@@ -9,7 +9,6 @@ import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
@@ -20,6 +19,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -172,7 +172,7 @@ public final class CatalogMeasurements {
 
     private static void durable(Path directory, int seconds, String gap) {
         try (LakeCluster cluster = new LakeCluster(directory, 3, Tables.readings(30), "seal.min_gap", gap);
-                Tasks writers = new Tasks()) {
+                Threads writers = Threads.virtual("lake")) {
             cluster.awaitDurable();
             delay(cluster.store, CatalogMeasurements::sleepLikeAStore);
             List<CompletableFuture<Long>> waits = new ArrayList<>();

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
@@ -17,6 +16,7 @@ import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
@@ -141,7 +141,7 @@ class HandoffTest {
         for (int round = 0; round < 100; round++) {
             cluster.write(1, round);
             cluster.sealNow();
-            Tasks.backOff(4);
+            Threads.backOff(4);
         }
         cluster.kill(2);
         cluster.launch(2);

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -83,7 +83,7 @@ class RandomFaultsTest {
             int node = random.nextInt(3);
             disturb(node);
             read(node);
-            Tasks.backOff(6);
+            Threads.backOff(6);
         }
         pins.values().forEach(held -> held.forEach(this::release));
         cluster.store.pointerFault = () -> FaultyStore.Fault.NONE;
@@ -106,7 +106,7 @@ class RandomFaultsTest {
             if (roll == 0) {
                 throw FaultyStore.unavailable();
             }
-            Tasks.backOff(roll == 1 ? 200 : 1);
+            Threads.backOff(roll == 1 ? 200 : 1);
         };
         cluster.store.afterPut = flaky;
         cluster.store.beforeGet = flaky;

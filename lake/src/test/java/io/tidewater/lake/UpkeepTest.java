@@ -9,7 +9,6 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.MetadataJson;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
@@ -18,6 +17,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -98,7 +98,7 @@ class UpkeepTest {
             cluster.publish();
             writeFiles(6);
             await("a merge is due", () -> cluster.node(0).metric("lake_compaction_debt_bytes") > 0);
-            Tasks.backOff(2_000);
+            Threads.backOff(2_000);
             cluster.setState(1, Member.State.UP);
             cluster.publish();
             awaitFiles(1);
@@ -275,7 +275,7 @@ class UpkeepTest {
         try (TableVersion version = cluster.pinCurrent(2)) {
             cluster.drop();
             // Several of the janitor's rounds.
-            Tasks.backOff(600);
+            Threads.backOff(600);
             cluster.assertExact(version);
         }
         await(

@@ -46,15 +46,16 @@ import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.task.Background;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,6 +122,10 @@ public final class Node implements AutoCloseable {
         control = own(
                 ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
         Cluster cluster = control.cluster();
+        context.background()
+                .nameTablesBy(id -> Optional.ofNullable(cluster.state().tables().get(id))
+                        .map(table -> table.definition().name())
+                        .orElse(Long.toString(id)));
         cluster.subscribe(state -> peers.fanout().arrange(state, settings.get(NodeSettings.DIRECT_NODES)));
         peers.fanout().publishTo(context.metrics()::gauge);
         log = own(LogPart.start(context, cluster, durableTables::join, store::isKnownDown));
@@ -151,16 +156,17 @@ public final class Node implements AutoCloseable {
                 1, Thread.ofPlatform().name("stages").daemon().factory(), (_, _) -> {});
         timer.setRemoveOnCancelPolicy(true);
         started.push(timer::shutdownNow);
-        timer.scheduleWithFixedDelay(
-                new LoadMeter(cluster, log.hotTier(), control::reportLoad),
-                0,
+        Background background = context.background();
+        background.repeat(
+                "Measuring the load",
+                timer,
                 LoadMeter.PERIOD_MILLIS,
-                TimeUnit.MILLISECONDS);
-        timer.scheduleWithFixedDelay(
-                new Impairment(store::isKnownDown, log::isDiskFullOrHung, control::reportImpaired),
-                0,
+                new LoadMeter(cluster, log.hotTier(), control::reportLoad));
+        background.repeat(
+                "Watching the disk and the store",
+                timer,
                 Impairment.PERIOD_MILLIS,
-                TimeUnit.MILLISECONDS);
+                new Impairment(store::isKnownDown, log::isDiskFullOrHung, control::reportImpaired));
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);
         Tables tables = new Tables(interposer.clusterForTables(cluster));

@@ -3,9 +3,9 @@ package io.tidewater.derived.build;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
+import io.tidewater.spi.task.Task;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Locale;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
  * with a row on which the stage fails. A failing partition is singled out and tried again on its own, so it delays no
  * other. Each goes back to the follower when it has reached the position that it had when it came.
  */
-final class CatchUp implements Duty.Task {
+final class CatchUp implements Task.Step {
     private static final long RETRY_FAILED_MILLIS = 15_000;
     private static final long WAIT_FOR_STORE_MILLIS = 500;
     private static final int MAX_UNSAVED_PIECES = 4;
@@ -129,7 +129,7 @@ final class CatchUp implements Duty.Task {
         }
         doneRows = 0;
         progress = "";
-        return failures.isEmpty() ? Duty.SLEEP : RETRY_FAILED_MILLIS;
+        return failures.isEmpty() ? Task.SLEEP : RETRY_FAILED_MILLIS;
     }
 
     static String progress(long doneRows, long allRows) {

@@ -3,7 +3,6 @@ package io.tidewater.derived.build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -18,6 +17,8 @@ import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One view or index on this node: its state, and the duties that work on it. Any thread may call. */
+/** One view or index on this node: its state, and the tasks that work on it. Any thread may call. */
 public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
@@ -57,15 +58,15 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final LongAdder waits;
     private final long deleteAfterMillis;
 
-    private final Duty loading;
-    private final Duty refreshing;
-    private final Duty marking;
-    private final Duty following;
-    private final Duty catchingUp;
-    private final Duty shortening;
-    private final Duty saving;
-    private final Duty merging;
-    private final Duty collecting;
+    private final Task loading;
+    private final Task refreshing;
+    private final Task marking;
+    private final Task following;
+    private final Task catchingUp;
+    private final Task shortening;
+    private final Task saving;
+    private final Task merging;
+    private final Task collecting;
 
     private volatile boolean isCommitter;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
@@ -106,15 +107,23 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
-        this.loading = new Duty("Loading " + name, workers, 0, this::load);
-        this.refreshing = new Duty("Refreshing " + name, workers, Math.min(REFRESH_MILLIS, saveMillis), this::refresh);
-        this.marking = new Duty("Marking a step of " + name, workers, stepMillis, this::mark);
-        this.following = new Duty("Updating " + name, workers, 0, follower);
-        this.catchingUp = new Duty("Backfilling " + name, workers, stepMillis, catchUp);
-        this.shortening = new Duty("Merging new pieces of " + name, workers, upkeepMillis, keeper::shortenChain);
-        this.saving = new Duty("Saving " + name, workers, upkeepMillis, () -> save(keeper));
-        this.merging = new Duty("Merging saved pieces of " + name, workers, upkeepMillis, keeper::mergeSaved);
-        this.collecting = new Duty("Deleting old pieces of " + name, workers, deleteAfterMillis, collector);
+        this.loading = task("Loading", workers.waiting, this::load);
+        this.refreshing =
+                task("Refreshing", workers.waiting, this::refresh).atMostEvery(Math.min(REFRESH_MILLIS, saveMillis));
+        this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
+        this.following = task("Updating", workers.following, follower);
+        this.catchingUp = task("Backfilling", workers.backfilling, catchUp).atMostEvery(stepMillis);
+        this.shortening = task("Merging new pieces of", workers.shortening, keeper::shortenChain)
+                .atMostEvery(upkeepMillis);
+        this.saving = task("Saving", workers.waiting, () -> save(keeper)).atMostEvery(upkeepMillis);
+        this.merging = task("Merging saved pieces of", workers.waiting, keeper::mergeSaved)
+                .atMostEvery(upkeepMillis);
+        this.collecting =
+                task("Deleting old pieces of", workers.waiting, collector).atMostEvery(deleteAfterMillis);
+    }
+
+    private Task task(String work, Threads threads, Task.Step step) {
+        return parts.node().background().task(work + " " + name, id.tableId(), threads, step);
     }
 
     public StageId id() {
@@ -153,7 +162,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             marks.add(parts.hotTier().ledPositions(id.tableId()));
             following.wake();
         }
-        return Duty.SLEEP;
+        return Task.SLEEP;
     }
 
     /**
@@ -161,7 +170,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
      * same work for itself, with the CPU that the stage needs.
      */
     public void awaitSteps(PositionRanges tail, Deadline deadline) {
-        if (marks.size() > 1 && following.failure().isEmpty() && !tail.liesWithin(state.ends())) {
+        if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.ends())) {
             waits.increment();
             try {
                 marks.awaitAllButNewest(deadline);
@@ -204,10 +213,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             }
         }
         String reason = Stream.of(
-                        state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.failure()).strip(),
-                        following.failure(),
+                        state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.error()).strip(),
+                        following.error(),
                         catchUp.reason().isEmpty() ? follower.reason() : catchUp.reason(),
-                        catchingUp.failure())
+                        catchingUp.error(),
+                        saving.error())
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("; "));
         return new DerivedStages.Progress(positions, reason);
@@ -239,7 +249,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private long refresh() {
         learnFrom(betterInformedNode, Long.MAX_VALUE, PieceMaker.workDeadline());
-        return Duty.SLEEP;
+        return Task.SLEEP;
     }
 
     public CompletableFuture<Manifest> accept(Edit edit) {
@@ -276,7 +286,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private long load() {
         learn(manifests.load());
-        return Duty.SLEEP;
+        return Task.SLEEP;
     }
 
     @Override
@@ -312,7 +322,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     @Override
     public void close() {
         List.of(loading, refreshing, marking, following, catchingUp, shortening, saving, merging, collecting)
-                .forEach(Duty::close);
+                .forEach(Task::close);
         manifests.close();
         state.close();
     }

@@ -3,9 +3,9 @@ package io.tidewater.derived.build;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
@@ -15,11 +15,13 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +37,13 @@ public final class Keeper {
     private static final long SETTLE_MILLIS = 1_000;
 
     /** What a keeper shares with the stages beside it. */
-    public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Semaphore largeMerges) {}
+    public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Workers workers) {}
 
     private final StageId id;
     private final PieceKind kind;
     private final Neighbours parts;
     private final SavedPieces saved;
-    private final Semaphore largeMerges;
+    private final Workers workers;
     private final DerivationState state;
     private final PieceMaker maker;
     private final History history;
@@ -64,7 +66,7 @@ public final class Keeper {
         this.kind = kind;
         this.parts = shared.parts;
         this.saved = shared.saved;
-        this.largeMerges = shared.largeMerges;
+        this.workers = shared.workers;
         this.state = state;
         this.maker = maker;
         this.history = history;
@@ -86,11 +88,11 @@ public final class Keeper {
             List<Chain.Link> run = policy.toMergeUnsaved(links, durable(), System.nanoTime());
             Piece merged = run.isEmpty() ? null : merge(run, false);
             if (merged == null) {
-                return Duty.SLEEP;
+                return Task.SLEEP;
             }
             state.replace(run, merged);
         }
-        return Duty.SLEEP;
+        return Task.SLEEP;
     }
 
     /** Saves only durable rows: a restore from the store loses the others, and a piece could not give them up. */
@@ -99,7 +101,7 @@ public final class Keeper {
         try {
             if (run.isEmpty()) {
                 // Rows that are not durable yet need no polling: a new catalog version wakes this.
-                return policy.hasDurableStart(state.links(), durable()) ? settleMillis : Duty.SLEEP;
+                return policy.hasDurableStart(state.links(), durable()) ? settleMillis : Task.SLEEP;
             }
             try (Piece piece = merge(run, true)) {
                 if (piece != null) {
@@ -134,7 +136,9 @@ public final class Keeper {
         try {
             return pieces.size() == 1 && pieces.getFirst().isStorable()
                     ? pieces.getFirst().retain()
-                    : maker.merge(pieces, Floors.NO_TIME, isForStore);
+                    : isForStore
+                            ? mergeOn(workers.saving, pieces, Floors.NO_TIME)
+                            : maker.merge(pieces, Floors.NO_TIME, false);
         } finally {
             pieces.forEach(Piece::close);
         }
@@ -148,7 +152,7 @@ public final class Keeper {
                 .filter(piece -> owners.of(piece).equals(self))
                 .toList();
         if (mine.isEmpty()) {
-            return Duty.SLEEP;
+            return Task.SLEEP;
         }
         boolean expires = maker.table().retentionMillis() > 0;
         long floorMicros = expires ? history.floors(id.tableId()).highest() : Floors.NO_TIME;
@@ -161,7 +165,7 @@ public final class Keeper {
         }
         List<Manifest.Entry> inputs = policy.toMergeSaved(mine);
         if (inputs.isEmpty()) {
-            return Duty.SLEEP;
+            return Task.SLEEP;
         }
         mergeSaved(inputs, floorMicros);
         return 0;
@@ -182,7 +186,7 @@ public final class Keeper {
                     return;
                 }
             }
-            try (Piece merged = mergeInTurn(pieces, floorMicros)) {
+            try (Piece merged = mergeOn(workers.merging, pieces, floorMicros)) {
                 replace(inputs, upload(merged), merged.floorMicros());
             }
         } finally {
@@ -190,13 +194,16 @@ public final class Keeper {
         }
     }
 
-    private Piece mergeInTurn(List<Piece> pieces, long floorMicros) throws IOException {
-        largeMerges.acquireUninterruptibly();
-        try {
-            return maker.merge(pieces, floorMicros, true);
-        } finally {
-            largeMerges.release();
-        }
+    /** Makes a piece for the store. An interrupt does not end the wait, since the caller lets go of the pieces next. */
+    private Piece mergeOn(Threads threads, List<Piece> pieces, long floorMicros) {
+        return threads.supply(() -> {
+                    try {
+                        return maker.merge(pieces, floorMicros, true);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                })
+                .join();
     }
 
     private Manifest.Entry upload(Piece piece) throws IOException {

@@ -3,7 +3,6 @@ package io.tidewater.derived.build;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.scan.engine.Input;
@@ -11,6 +10,7 @@ import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Task;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * only the hot tier and never waits for the store: a partition that needs files, or whose rows fail, goes to the {@link
  * CatchUp}.
  */
-final class LiveBuilder implements Duty.Task {
+final class LiveBuilder implements Task.Step {
     /** What a mark still has after so many steps is a backlog, and goes with the next so as not to delay other partitions. */
     private static final int MAX_STEPS_FOR_MARK = 4;
 
@@ -59,7 +59,7 @@ final class LiveBuilder implements Duty.Task {
     public long run() throws IOException {
         long[] mark = marks.oldest();
         if (mark == null) {
-            return Duty.SLEEP;
+            return Task.SLEEP;
         }
         PositionRanges wanted = state.backlog(mark, partition -> !catchUp.has(partition));
         boolean hasMore = !wanted.isEmpty() && step(wanted);
@@ -73,7 +73,7 @@ final class LiveBuilder implements Duty.Task {
             stepsForMark = 0;
             marks.passOldest();
         }
-        return marks.size() > 0 ? 0 : Duty.SLEEP;
+        return marks.size() > 0 ? 0 : Task.SLEEP;
     }
 
     /** Returns whether hot rows were left for another step. */

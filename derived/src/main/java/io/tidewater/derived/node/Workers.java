@@ -1,32 +1,51 @@
 package io.tidewater.derived.node;
 
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Threads;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The threads of all stages on a node. They are platform threads, because DuckDB and Lucene would hold a virtual thread's
- * carrier. None exists for a stage that has nothing to do, and a stage that is stuck holds only its own.
+ * The threads of all stages on a node. Their number goes by the cores, not by the stages. Each kind of work has its own, so
+ * that neither a backfill nor a slow store holds up the steps that follow new rows.
  */
 public final class Workers implements AutoCloseable {
-    private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().daemon().name("stage-timer").factory(), new ThreadPoolExecutor.DiscardPolicy());
+    /** For tasks that only wait for the store or for other nodes. */
+    public final Threads waiting = Threads.virtual("stage");
 
-    /** Bounded by its callers: a few duties for each stage, and the reads that query admission lets in. */
-    private final ExecutorService pool = new ThreadPoolExecutor(
-            0,
-            Integer.MAX_VALUE,
-            30,
-            TimeUnit.SECONDS,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().daemon().name("stage-", 0).factory());
+    /** Notes positions, which takes no time and must not wait behind a step. */
+    public final Threads marking = Threads.platform("stage-mark", 1);
 
-    public Workers() {
-        timer.setRemoveOnCancelPolicy(true);
+    /** Works on hot rows, and never waits for the store. */
+    public final Threads following;
+
+    public final Threads shortening;
+    public final Threads backfilling;
+
+    /** These two only merge, for tasks that do their waiting elsewhere. */
+    public final Threads saving;
+
+    public final Threads merging;
+
+    private final Background background;
+
+    /** Bounded by its callers: the reads that query admission lets in, and brief clean-up. */
+    private final ExecutorService pool = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("stage-read-", 0).factory());
+
+    public Workers(NodeContext node) {
+        this.background = node.background();
+        int quarter = node.cores() / 4;
+        this.following = Threads.platform("stage-step", Math.max(4, node.cores() / 2));
+        this.shortening = Threads.platform("stage-chain", Math.max(2, quarter));
+        this.backfilling = Threads.platform("stage-backfill", Math.max(2, quarter));
+        this.saving = Threads.platform("stage-save", Math.max(2, quarter));
+        this.merging = Threads.platform("stage-merge", Math.max(1, quarter));
     }
 
     public ExecutorService pool() {
@@ -44,14 +63,15 @@ public final class Workers implements AutoCloseable {
 
     /** After {@link #close} the task never runs. */
     public Future<?> runAfter(long delayNanos, Runnable task) {
-        return timer.schedule(() -> pool.execute(task), delayNanos, TimeUnit.NANOSECONDS);
+        return background.after(delayNanos, waiting, task);
     }
 
     /** Waits for running tasks, which use the engine and the hot tier, so that those can be closed next. */
     @Override
     public void close() {
-        timer.shutdownNow();
         pool.shutdownNow();
+        List.of(marking, following, shortening, saving, backfilling, merging, waiting)
+                .forEach(Threads::close);
         try {
             pool.awaitTermination(10, TimeUnit.SECONDS);
         } catch (InterruptedException e) {

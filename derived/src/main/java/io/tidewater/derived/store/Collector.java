@@ -1,6 +1,6 @@
 package io.tidewater.derived.store;
 
-import io.tidewater.derived.node.Duty;
+import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * entered. It first makes the manifest refuse their keys, so no commit, however late, can name a deleted piece. The wait
  * between two runs only spares queries that are reading them from having to start again.
  */
-public final class Collector implements Duty.Task {
+public final class Collector implements Task.Step {
     private final StageId id;
     private final Listing listing;
     private final Supplier<Manifest> manifest;
@@ -45,7 +45,7 @@ public final class Collector implements Duty.Task {
                     .toList());
         }
         suspects = unnamed(listing.keys(id), manifest.get());
-        return suspects.isEmpty() ? Duty.SLEEP : waitMillis;
+        return suspects.isEmpty() ? Task.SLEEP : waitMillis;
     }
 
     private static List<String> unnamed(List<String> keys, Manifest manifest) {

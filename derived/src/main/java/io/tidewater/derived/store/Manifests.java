@@ -5,12 +5,12 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Records;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public final class Manifests implements AutoCloseable {
     private final Peers peers;
     private final Consumer<Manifest> committed;
     private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING_EDITS);
-    private final Duty committing;
+    private final Task committing;
 
     /** What this node last wrote. Only {@link #committing} uses it. */
     private @Nullable Stored written;
@@ -60,7 +60,9 @@ public final class Manifests implements AutoCloseable {
         this.cluster = parts.cluster();
         this.peers = parts.node().peers();
         this.committed = committed;
-        this.committing = new Duty("Committing " + id.manifestKey(), workers, 0, this::commitWaiting);
+        this.committing = parts.node()
+                .background()
+                .task("Committing " + id.manifestKey(), id.tableId(), workers.waiting, this::commitWaiting);
     }
 
     /** The store's manifest, or while that is down the committer's. */
@@ -116,7 +118,7 @@ public final class Manifests implements AutoCloseable {
                 batch.forEach(one -> one.outcome.completeExceptionally(e));
             }
         }
-        return Duty.SLEEP;
+        return Task.SLEEP;
     }
 
     private Manifest write(List<Edit> edits) {

@@ -3,7 +3,6 @@ package io.tidewater.derived.store;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -11,6 +10,8 @@ import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +39,7 @@ public final class SavedPieces implements AutoCloseable {
     private final long maxOpenBytes;
     private final Workers workers;
     private final long retireNanos;
-    private final Duty closingIdle;
+    private final Task closingIdle;
     private final Set<String> retiring = ConcurrentHashMap.newKeySet();
 
     /** By key, least recently used first. */
@@ -54,8 +55,13 @@ public final class SavedPieces implements AutoCloseable {
         this.maxOpenBytes = Math.min(parts.node().settings().get(StageSettings.OPEN_BYTES), cache.capacityBytes() / 2);
         this.workers = workers;
         this.retireNanos = TimeUnit.MILLISECONDS.toNanos(parts.node().settings().get(StageSettings.DELETE_AFTER) / 3);
-        this.closingIdle =
-                new Duty("Closing idle pieces", workers, 0, () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Duty.SLEEP);
+        this.closingIdle = parts.node()
+                .background()
+                .task(
+                        "Closing idle pieces",
+                        Background.NO_TABLE,
+                        workers.shortening,
+                        () -> trim(IDLE_MILLIS) ? IDLE_MILLIS : Task.SLEEP);
         cache.whenFull(() -> trim(0));
     }
 

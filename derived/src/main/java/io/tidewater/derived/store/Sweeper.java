@@ -1,9 +1,9 @@
 package io.tidewater.derived.store;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.derived.node.Duty;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -13,7 +13,7 @@ import java.util.function.BiPredicate;
  * Deletes the objects of views, indexes and tables that were dropped. Objects are written only after their definition
  * exists, so one that is listed before a current state that lacks the definition is garbage.
  */
-public final class Sweeper implements Duty.Task {
+public final class Sweeper implements Task.Step {
     private static final long REFRESH_MILLIS = 10_000;
 
     private final Cluster cluster;
@@ -39,7 +39,7 @@ public final class Sweeper implements Duty.Task {
         List<StageId> dropped = storedStages();
         dropped.removeIf(stage -> isDefined.test(cluster.state(), stage));
         if (dropped.isEmpty()) {
-            return lateUploads.getAndSet(false) ? waitMillis : Duty.SLEEP;
+            return lateUploads.getAndSet(false) ? waitMillis : Task.SLEEP;
         }
         Deadline deadline = Deadline.afterMillis(REFRESH_MILLIS);
         ClusterState current = deadline.await(cluster.refresh(deadline));

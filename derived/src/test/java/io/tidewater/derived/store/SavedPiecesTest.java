@@ -38,7 +38,7 @@ class SavedPiecesTest {
         long sizeBytes = Files.size(file);
         CountingCache cache = new CountingCache(file, CAPACITY_PIECES * sizeBytes);
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
-                Workers workers = new Workers();
+                Workers workers = new Workers(node.context());
                 SavedPieces saved = new SavedPieces(
                         new Neighbours(node.context(), null, null, null, new MemoryObjectStore(), cache, null, null),
                         workers)) {

@@ -10,11 +10,11 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,17 +53,17 @@ public final class NodeCatalog {
 
     private final TableStore store;
     private final FileCache files;
-    private final Tasks tasks;
+    private final Threads threads;
     private final Planners planners;
     private final ManifestCache cache;
     private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    public NodeCatalog(TableStore store, FileCache files, Tasks tasks, long cacheBytes, Planners planners) {
+    public NodeCatalog(TableStore store, FileCache files, Threads threads, long cacheBytes, Planners planners) {
         this.planners = planners;
         this.files = files;
         this.store = store;
-        this.tasks = tasks;
+        this.threads = threads;
         this.cache = new ManifestCache(store, cacheBytes);
     }
 
@@ -105,7 +105,7 @@ public final class NodeCatalog {
             }
             // The controller may publish a new table a moment before its pointer exists.
             TableStore.requireTime(tableId, deadline);
-            Tasks.backOff(RETRY_MILLIS);
+            Threads.backOff(RETRY_MILLIS);
         }
     }
 
@@ -119,7 +119,7 @@ public final class NodeCatalog {
     void catchUp(long tableId, long version) {
         KnownVersion known = newest(tableId);
         if (known != null && known.version() < version) {
-            tasks.supply(() -> refresh(tableId, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
+            threads.supply(() -> refresh(tableId, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
         }
     }
 
@@ -146,12 +146,12 @@ public final class NodeCatalog {
             return;
         }
         for (ManifestRef ref : adopted.missingResidents()) {
-            tasks.supply(() -> adopted.entries(ref, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
+            threads.supply(() -> adopted.entries(ref, Deadline.afterMillis(LOAD_TIMEOUT_MILLIS)));
         }
         listeners.forEach(listener -> listener.accept(tableId));
         List<DataFile> replaced = previous == null ? List.of() : adopted.replacedSince(previous);
         if (!replaced.isEmpty()) {
-            CompletableFuture.delayedExecutor(UNCACHE_MILLIS, TimeUnit.MILLISECONDS, tasks)
+            CompletableFuture.delayedExecutor(UNCACHE_MILLIS, TimeUnit.MILLISECONDS, threads)
                     .execute(() -> replaced.forEach(file -> files.forget(file.key(), file.sizeBytes())));
         }
     }

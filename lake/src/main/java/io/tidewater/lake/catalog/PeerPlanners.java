@@ -5,12 +5,12 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ public final class PeerPlanners implements Planners {
         this.cluster = cluster;
     }
 
-    public static void serve(NodeContext node, NodeCatalog catalog, Tasks tasks) {
+    public static void serve(NodeContext node, NodeCatalog catalog, Threads threads) {
         Semaphore room = new Semaphore(MAX_MANIFESTS_AT_ONCE);
         LongAdder pruned =
                 node.metrics().counter("lake_pruned_manifests_total", "Manifests read for plans of huge tables");
@@ -50,7 +50,7 @@ public final class PeerPlanners implements Planners {
                         new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another manifest"));
             }
             pruned.increment();
-            return tasks.supply(() -> new Answer(catalog.prune(question, Deadline.afterMillis(TIMEOUT_MILLIS))))
+            return threads.supply(() -> new Answer(catalog.prune(question, Deadline.afterMillis(TIMEOUT_MILLIS))))
                     .whenComplete((_, _) -> room.release());
         });
     }
@@ -67,7 +67,7 @@ public final class PeerPlanners implements Planners {
                     .map(owner -> deadline.await(node.peers().call(owner, PRUNE, question, TIMEOUT_MILLIS)))
                     .map(Answer::files);
         } catch (TidewaterException e) {
-            Loop.report("Having another node read " + question.manifest().key(), e);
+            Trouble.report("Having another node read " + question.manifest().key(), e);
             return Optional.empty();
         }
     }

@@ -5,8 +5,8 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -28,7 +28,7 @@ final class SavedVersion {
     private final Path file;
     private long savedVersion;
     private int unsavedManifests;
-    private long dueMillis = Tasks.nowMillis();
+    private long dueMillis = Threads.nowMillis();
     private boolean deleted;
 
     SavedVersion(Path nodeDirectory, long tableId) {
@@ -40,7 +40,7 @@ final class SavedVersion {
      * version before it has them. Unless {@code now}, it does so only every few seconds.
      */
     synchronized void save(KnownVersion known, boolean now) {
-        if (deleted || !(now || Tasks.nowMillis() >= dueMillis)) {
+        if (deleted || !(now || Threads.nowMillis() >= dueMillis)) {
             return;
         }
         int missing = known.missingResidents().size();
@@ -48,7 +48,7 @@ final class SavedVersion {
             return;
         }
         unsavedManifests = missing;
-        dueMillis = Tasks.nowMillis() + INTERVAL_MILLIS;
+        dueMillis = Threads.nowMillis() + INTERVAL_MILLIS;
         savedVersion = known.version();
         try {
             Path next = Files.createDirectories(file.getParent()).resolve(file.getFileName() + ".next");
@@ -56,7 +56,7 @@ final class SavedVersion {
             Files.write(next, SideFile.VERSION.wrap(List.of(Records.toBytes(content))));
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
-            Loop.report("Saving " + file, e);
+            Trouble.report("Saving " + file, e);
         }
     }
 
@@ -69,7 +69,7 @@ final class SavedVersion {
         } catch (NoSuchFileException _) {
             // The node has never known a version.
         } catch (IOException | TidewaterException e) {
-            Loop.report("Reading " + file, e);
+            Trouble.report("Reading " + file, e);
             discard();
         }
     }
@@ -83,7 +83,7 @@ final class SavedVersion {
         try {
             Files.deleteIfExists(file);
         } catch (IOException e) {
-            Loop.report("Deleting " + file, e);
+            Trouble.report("Deleting " + file, e);
         }
     }
 }

@@ -9,9 +9,9 @@ import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,7 +67,7 @@ public final class TableStore {
             }
             // The PUT may still be on its way. Repeating the same one has the same outcome whichever lands.
             requireTime(tableId, deadline);
-            Tasks.backOff(RETRY_MILLIS);
+            Threads.backOff(RETRY_MILLIS);
         }
     }
 
@@ -78,7 +78,7 @@ public final class TableStore {
 
     /** By partition, the whole state at a version, which the caller has pinned. */
     public List<PartitionState> state(Root root, Deadline deadline) {
-        List<byte[]> bodies = Tasks.inParallel(
+        List<byte[]> bodies = Threads.inParallel(
                 root.stateFiles(), file -> SideFile.STATE.unwrap(file.key(), read(file.key(), deadline)));
         return StateCodec.fold(root.table().partitionCount(), bodies);
     }

@@ -4,12 +4,13 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,17 +39,17 @@ public final class VersionTracker implements AutoCloseable {
     private final NodeContext node;
     private final NodeCatalog catalog;
     private final SavedVersion saved;
-    private final Loop loop;
+    private final Task task;
     private volatile Sources sources;
 
-    public VersionTracker(long tableId, NodeContext node, NodeCatalog catalog, ClusterState state, Tasks tasks) {
+    public VersionTracker(long tableId, NodeContext node, NodeCatalog catalog, ClusterState state, Threads threads) {
         this.tableId = tableId;
         this.node = node;
         this.catalog = catalog;
         this.saved = new SavedVersion(node.directory(), tableId);
         this.sources = sources(state, tableId, node.nodeId());
-        this.loop = new Loop("Following table " + tableId);
-        loop.start(tasks, this::step);
+        this.task = node.background().task("Following the catalog", tableId, threads, this::step);
+        task.wake();
     }
 
     public static void serve(Peers peers, NodeCatalog catalog) {
@@ -75,7 +76,7 @@ public final class VersionTracker implements AutoCloseable {
         sources = same ? new Sources(old.parent(), old.committer(), next.others(), old.changed()) : next;
         if (!same) {
             old.changed().complete(null);
-            loop.wake();
+            task.wake();
         }
     }
 
@@ -138,7 +139,7 @@ public final class VersionTracker implements AutoCloseable {
             }
             return true;
         } catch (TidewaterException e) {
-            Loop.report("Asking node %s for news".formatted(nodeId), e);
+            Trouble.report("Asking node %s for news".formatted(nodeId), e);
             return false;
         }
     }
@@ -150,7 +151,7 @@ public final class VersionTracker implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
         KnownVersion known = catalog.newest(tableId);
         if (known != null) {
             saved.save(known, true);

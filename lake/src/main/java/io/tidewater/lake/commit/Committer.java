@@ -4,10 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
-import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ public final class Committer implements AutoCloseable {
     private final long incarnation;
     private final TableWriter writer;
     private final Consumer<TableWriter.Result> onCommit;
-    private final Loop loop;
+    private final Task task;
     private final LongAdder commits;
     private final LongAdder commitMillis;
     private volatile TableDefinition table;
@@ -55,18 +55,18 @@ public final class Committer implements AutoCloseable {
             long incarnation,
             TableWriter writer,
             Consumer<TableWriter.Result> onCommit,
-            Metrics metrics,
-            Tasks tasks) {
+            NodeContext node,
+            Threads threads) {
         this.table = table;
         this.incarnation = incarnation;
         this.writer = writer;
         this.onCommit = onCommit;
-        this.commits = metrics.counter("lake_commits_total", "Rounds of group commit on this node");
-        this.commitMillis = metrics.counter("lake_commit_milliseconds_total", "Time spent in those rounds");
-        this.loop = new Loop("Committing to table " + table.name());
+        this.commits = node.metrics().counter("lake_commits_total", "Rounds of group commit on this node");
+        this.commitMillis = node.metrics().counter("lake_commit_milliseconds_total", "Time spent in those rounds");
+        this.task = node.background().task("Committing", table.id(), threads, this::step);
         // The first round reads the pointer, and so learns what the last committer did.
         this.queue.add(new Request(new Change.Define(table), new CompletableFuture<>()));
-        loop.start(tasks, this::step);
+        task.wake();
     }
 
     public void update(TableDefinition latest) {
@@ -100,7 +100,7 @@ public final class Committer implements AutoCloseable {
         Request request = new Request(change, new CompletableFuture<>());
         queue.add(request);
         queuedBytes += change instanceof Change.Append append ? append.state().length : 0;
-        loop.wake();
+        task.wake();
         return request.verdict();
     }
 
@@ -117,21 +117,21 @@ public final class Committer implements AutoCloseable {
     private long step() {
         List<Request> batch = takeAll();
         if (batch.isEmpty()) {
-            return Long.MAX_VALUE;
+            return Task.SLEEP;
         }
-        long startMillis = Tasks.nowMillis();
+        long startMillis = Threads.nowMillis();
         try {
             TableWriter.Result result = writer.commit(
                     table, batch.stream().map(Request::change).toList(), Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
             commits.increment();
-            commitMillis.add(Tasks.nowMillis() - startMillis);
+            commitMillis.add(Threads.nowMillis() - startMillis);
             onCommit.accept(result);
             for (int index = 0; index < batch.size(); index++) {
                 batch.get(index)
                         .verdict()
                         .complete(new Verdict(result.version(), result.taken().get(index)));
             }
-            return 0;
+            return Task.SLEEP;
         } catch (RuntimeException e) {
             batch.forEach(request -> request.verdict().completeExceptionally(e));
             if (TidewaterException.from(e).code().isTransient()) {
@@ -162,7 +162,7 @@ public final class Committer implements AutoCloseable {
         synchronized (this) {
             closed = true;
         }
-        loop.close();
+        task.close();
         takeAll()
                 .forEach(request ->
                         request.verdict().completeExceptionally(refusal(ErrorCode.UNAVAILABLE, "has changed")));

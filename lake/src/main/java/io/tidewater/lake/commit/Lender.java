@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Loans;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Threads;
 import java.util.Optional;
 
 /** Keeps tables' {@link Loans} in the store, where they outlast any node. Any thread on any node may call. Calls block. */
@@ -36,7 +36,7 @@ public final class Lender {
                 return;
             }
             TableStore.requireTime(tableId, deadline);
-            Tasks.backOff(RETRY_MILLIS);
+            Threads.backOff(RETRY_MILLIS);
         }
     }
 

@@ -9,7 +9,6 @@ import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
-import io.tidewater.lake.task.Loop;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
@@ -17,6 +16,7 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Trouble;
 import java.util.Arrays;
 import java.util.List;
 
@@ -72,7 +72,7 @@ public final class StoredTables implements DurableTables {
                     timeoutMillis));
             return true;
         } catch (TidewaterException e) {
-            Loop.report("Asking the committer to alter table " + table.name(), e);
+            Trouble.report("Asking the committer to alter table " + table.name(), e);
             return false;
         }
     }

@@ -11,9 +11,9 @@ import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +84,7 @@ public final class TableWriter {
             requireStanding(head.pointer());
             KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
             if (base == null || base.version() != head.pointer().commit().version()) {
-                Tasks.backOff(RETRY_MILLIS);
+                Threads.backOff(RETRY_MILLIS);
                 return null;
             }
             plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
@@ -102,7 +102,7 @@ public final class TableWriter {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next =
                 plan.prepare(ThreadLocalRandom.current().nextLong(), System.currentTimeMillis(), objects::locationOf);
-        Tasks.inParallel(next.objects().entrySet(), object -> {
+        Threads.inParallel(next.objects().entrySet(), object -> {
             objects.put(object.getKey(), object.getValue(), deadline);
             return object.getKey();
         });

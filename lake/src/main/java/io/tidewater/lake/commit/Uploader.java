@@ -2,11 +2,11 @@ package io.tidewater.lake.commit;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.format.Keys;
-import io.tidewater.lake.task.Loop;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,7 +37,7 @@ public final class Uploader {
         try {
             Files.deleteIfExists(written.path());
         } catch (IOException e) {
-            Loop.report("Deleting " + written.path(), e);
+            Trouble.report("Deleting " + written.path(), e);
         }
     }
 
@@ -50,7 +50,7 @@ public final class Uploader {
             cache.adopt(key, written.path());
         } catch (RuntimeException e) {
             // The store has the file, so a full cache costs only a later download.
-            Loop.report("Caching " + key, e);
+            Trouble.report("Caching " + key, e);
         }
         return Keys.describe(key, written.sizeBytes(), written.rowCount(), written.bounds());
     }

@@ -3,7 +3,6 @@ package io.tidewater.lake.seal;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.commit.Uploader;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
@@ -11,8 +10,8 @@ import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -28,8 +27,8 @@ public final class SealWriter implements AutoCloseable {
 
     private final ParquetFiles parquet;
     private final Uploader uploader;
-    private final UploadTurns turns = new UploadTurns(Tasks::nowMillis);
-    private final ExecutorService encoders;
+    private final UploadTurns turns = new UploadTurns(Threads::nowMillis);
+    private final Threads encoders;
     private final LongAdder files;
     private final LongAdder rows;
     private final LongAdder bytes;
@@ -37,7 +36,7 @@ public final class SealWriter implements AutoCloseable {
     public SealWriter(NodeContext node, ParquetFiles parquet, Uploader uploader) {
         this.parquet = parquet;
         this.uploader = uploader;
-        this.encoders = Tasks.pool("lake-seal", Math.clamp(node.cores() / 2, 2, 4));
+        this.encoders = Threads.platform("lake-seal", Math.clamp(node.cores() / 2, 2, 4));
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
@@ -46,22 +45,24 @@ public final class SealWriter implements AutoCloseable {
     /**
      * Blocks until the rows are in the store, however long an outage lasts, or until they are no longer wanted. It
      * closes them as soon as they are in a local file. Returns null if there are none.
+     *
+     * @param trouble hears of each failed upload that is tried again
      */
     @Nullable
-    DataFile write(TableDefinition table, HotRows hot, LongSupplier basis, BooleanSupplier wanted) {
+    DataFile write(TableDefinition table, HotRows hot, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
         long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
         if (rowCount == 0) {
             hot.close();
             return null;
         }
-        ParquetFiles.Written written = Deadline.afterMillis(Integer.MAX_VALUE)
-                .await(CompletableFuture.supplyAsync(() -> encode(table, hot), encoders));
+        ParquetFiles.Written written =
+                Deadline.afterMillis(Integer.MAX_VALUE).await(encoders.supply(() -> encode(table, hot)));
         try {
             if (written.rowCount() != rowCount) {
                 throw new IllegalStateException(
                         "A seal of %d rows made a file of %d".formatted(rowCount, written.rowCount()));
             }
-            DataFile file = upload(table.id(), written, basis, wanted);
+            DataFile file = upload(table.id(), written, basis, wanted, trouble);
             files.increment();
             rows.add(rowCount);
             bytes.add(file.sizeBytes());
@@ -82,7 +83,8 @@ public final class SealWriter implements AutoCloseable {
         }
     }
 
-    private DataFile upload(long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted) {
+    private DataFile upload(
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
         ObjectStore.Priority priority =
                 written.sizeBytes() <= URGENT_BYTES ? ObjectStore.Priority.URGENT : ObjectStore.Priority.BACKLOG;
         Supplier<DataFile> upload = () -> uploader.upload(tableId, basis.getAsLong(), 0, written, priority);
@@ -93,13 +95,14 @@ public final class SealWriter implements AutoCloseable {
                 if (!e.code().isTransient() || !wanted.getAsBoolean()) {
                     throw e;
                 }
-                Tasks.backOff(RETRY_MILLIS);
+                trouble.failed(e);
+                Threads.backOff(RETRY_MILLIS);
             }
         }
     }
 
     @Override
     public void close() {
-        Tasks.stop(encoders);
+        encoders.close();
     }
 }

@@ -8,8 +8,6 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
@@ -21,6 +19,10 @@ import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.Unsealed;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
@@ -47,12 +50,14 @@ public final class TableSealer implements AutoCloseable {
             SealSource source,
             SealWriter writer,
             LakeSettings settings,
-            Tasks tasks) {}
+            Threads threads) {}
 
     private final Services services;
     private final long tableId;
     private final long incarnation;
-    private final Loop loop;
+    private final Task task;
+    private final Trouble uploading;
+    private final Trouble committing;
     private final LongAdder lostSeals;
 
     /** Outcomes from other threads: at most a few for each seal in flight. */
@@ -62,7 +67,7 @@ public final class TableSealer implements AutoCloseable {
     private final AtomicBoolean idle = new AtomicBoolean();
     private volatile boolean closed;
 
-    // Owned by the loop.
+    // Owned by the task.
     private final SealQueue queue;
     private @Nullable TablePlacement placement;
     private long markedVersion;
@@ -76,26 +81,37 @@ public final class TableSealer implements AutoCloseable {
         this.services = services;
         this.tableId = tableId;
         this.incarnation = incarnation;
-        this.queue = new SealQueue(services.settings(), Tasks.nowMillis());
+        this.queue = new SealQueue(services.settings(), Threads.nowMillis());
         this.lostSeals = services.node().metrics().counter("lake_lost_seals_total", "Seals that the committer refused");
-        this.loop = new Loop("Sealing table " + tableId);
-        loop.start(services.tasks(), this::step);
+        Background background = services.node().background();
+        this.uploading = background.trouble("Uploading sealed rows", tableId);
+        this.committing = background.trouble("Committing sealed rows", tableId);
+        this.task = background.task("Sealing", tableId, services.threads(), this::step);
+        task.wake();
+    }
+
+    /** Why rows are not becoming durable, or empty. */
+    public String error() {
+        return Stream.of(task.error(), uploading.error(), committing.error())
+                .filter(error -> !error.isEmpty())
+                .findFirst()
+                .orElse("");
     }
 
     public void sealNow() {
         hurried.set(true);
-        loop.wake();
+        task.wake();
     }
 
     /** The catalog or the cluster has changed. */
     public void wake() {
-        loop.wake();
+        task.wake();
     }
 
     /** The log has moved. This comes very often, so a busy sealer goes by its own tick. */
     public void onProgress() {
         if (idle.get() && idle.getAndSet(false)) {
-            loop.wake();
+            task.wake();
         }
     }
 
@@ -110,14 +126,14 @@ public final class TableSealer implements AutoCloseable {
             return IDLE_TICK_MILLIS;
         }
         catchUp(latest, known.root());
-        if (Tasks.nowMillis() >= hurryAtMillis) {
+        if (Threads.nowMillis() >= hurryAtMillis) {
             hurryAtMillis = Long.MAX_VALUE;
             queue.hurry();
         }
         if (hurried.getAndSet(false)) {
             queue.hurry();
         }
-        queue.toSend(Tasks.nowMillis()).forEach(attempt -> send(attempt, latest.committer()));
+        queue.toSend(Threads.nowMillis()).forEach(attempt -> send(attempt, latest.committer()));
 
         // Raised before the backlog is read, so that progress in between is not slept through.
         idle.set(queue.isEmpty());
@@ -125,13 +141,16 @@ public final class TableSealer implements AutoCloseable {
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
-        if (queue.shouldTake(load, Tasks.nowMillis()) && !blocked && take(marks(load, known.root()))) {
+        if (queue.shouldTake(load, Threads.nowMillis()) && !blocked && take(marks(load, known.root()))) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
+            // Another leader, or a commit whose answer was lost, may have done what failed here.
+            uploading.succeeded();
+            committing.succeeded();
             return IDLE_TICK_MILLIS;
         }
-        // A backlog that has stopped growing waits only for its time, or for progress to wake this loop.
+        // A backlog that has stopped growing waits only for its time, or for progress to wake this task.
         boolean resting = queue.isEmpty() && load.tableBytes() == seenBytes && load.pressure() < SealQueue.PRESSURE;
         seenBytes = load.tableBytes();
         if (resting) {
@@ -149,7 +168,7 @@ public final class TableSealer implements AutoCloseable {
         if (latest != placement && hasLeaderMoved(latest)) {
             // Rows that have waited under the old leader must not wait a whole interval again.
             queue.hurry();
-            hurryAtMillis = Tasks.nowMillis() + TAKEOVER_MILLIS;
+            hurryAtMillis = Threads.nowMillis() + TAKEOVER_MILLIS;
         }
         int lost = queue.settle(root);
         lostSeals.add(lost);
@@ -201,15 +220,15 @@ public final class TableSealer implements AutoCloseable {
         List<Change.Span> spans = Change.Span.of(unsealed.deltas());
         if (spans.isEmpty() || latest == null || state.incarnation() != incarnation) {
             unsealed.close();
-            queue.taken(List.of(), 0, Tasks.nowMillis());
+            queue.taken(List.of(), 0, Threads.nowMillis());
             return false;
         }
         long bytes = unsealed.rows().batches().stream()
                 .mapToLong(TableSealer::sizeBytes)
                 .sum();
-        long sealId = queue.taken(spans, bytes, Tasks.nowMillis());
+        long sealId = queue.taken(spans, bytes, Threads.nowMillis());
         revision = latest.definition().revision();
-        services.tasks().execute(() -> write(sealId, latest.definition(), spans, unsealed));
+        services.threads().execute(() -> write(sealId, latest.definition(), spans, unsealed));
         return true;
     }
 
@@ -221,12 +240,14 @@ public final class TableSealer implements AutoCloseable {
 
     private void write(long sealId, TableDefinition table, List<Change.Span> spans, Unsealed unsealed) {
         try {
-            DataFile file = services.writer().write(table, unsealed.rows(), this::knownVersion, () -> !closed);
+            DataFile file =
+                    services.writer().write(table, unsealed.rows(), this::knownVersion, () -> !closed, uploading);
+            uploading.succeeded();
             Change.Append append = new Change.Append(spans, StateCodec.encode(unsealed.deltas()), file);
             post(() -> queue.uploaded(sealId, append));
         } catch (RuntimeException e) {
-            Loop.report("Sealing table " + table.name(), e);
-            post(() -> queue.failed(sealId, Tasks.nowMillis()));
+            uploading.failed(e);
+            post(() -> queue.failed(sealId, Threads.nowMillis()));
         }
     }
 
@@ -240,20 +261,27 @@ public final class TableSealer implements AutoCloseable {
         services.node()
                 .peers()
                 .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)
-                .whenComplete((verdict, failure) -> post(
-                        failure == null
-                                ? () -> queue.answered(attempt, verdict.version())
-                                : () -> queue.unanswered(attempt, Tasks.nowMillis())));
+                .whenComplete((verdict, failure) -> post(() -> {
+                    if (failure == null) {
+                        committing.succeeded();
+                        queue.answered(attempt, verdict.version());
+                    } else {
+                        committing.failed(failure);
+                        queue.unanswered(attempt, Threads.nowMillis());
+                    }
+                }));
     }
 
     private void post(Runnable outcome) {
         inbox.add(outcome);
-        loop.wake();
+        task.wake();
     }
 
     @Override
     public void close() {
         closed = true;
-        loop.close();
+        task.close();
+        uploading.close();
+        committing.close();
     }
 }

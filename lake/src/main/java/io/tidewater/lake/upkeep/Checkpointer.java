@@ -9,8 +9,8 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.lake.task.Loop;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -21,12 +21,12 @@ final class Checkpointer implements AutoCloseable {
     private static final long MAX_DELTA_BYTES = 16 << 20;
 
     private final CommitterTerm duty;
-    private final Loop loop;
+    private final Task task;
 
     Checkpointer(CommitterTerm duty) {
         this.duty = duty;
-        this.loop = new Loop("Checkpointing table " + duty.tableId());
-        loop.start(duty.tasks(), duty.pinned(this::round));
+        this.task = duty.task("Writing checkpoints", duty.pinned(this::round));
+        task.wake();
     }
 
     private long round(KnownVersion version) {
@@ -59,6 +59,6 @@ final class Checkpointer implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
     }
 }

@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.commit.Lender;
 import io.tidewater.lake.format.Loans;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,9 +22,9 @@ final class Collector implements AutoCloseable {
     private final PinSurvey pins;
     private final LongAdder deleted;
     private final Lender lender;
-    private final Loop loop;
+    private final Task task;
 
-    /** As they were last read. Owned by the loop. */
+    /** As they were last read. Owned by the task. */
     private Loans loans = Loans.NONE;
 
     Collector(CommitterTerm duty, Garbage garbage) {
@@ -33,12 +33,12 @@ final class Collector implements AutoCloseable {
         this.pins = new PinSurvey(duty.tableId(), duty.node().peers(), duty.cluster(), duty.settings());
         this.deleted = duty.node().metrics().counter("lake_deleted_objects_total", "Objects deleted as garbage");
         this.lender = new Lender(duty.backgroundStore(), duty.settings().snapshotRetentionMillis());
-        this.loop = new Loop("Collecting the garbage of table " + duty.tableId());
-        loop.start(duty.tasks(), duty.pinned(this::round));
+        this.task = duty.task("Deleting garbage", duty.pinned(this::round));
+        task.wake();
     }
 
     private long round(KnownVersion current) {
-        Garbage.Horizon horizon = garbage.observe(current.root(), Tasks.nowMillis());
+        Garbage.Horizon horizon = garbage.observe(current.root(), Threads.nowMillis());
         if (!garbage.deletable(horizon, lent()).isEmpty()) {
             // A committer that is cut off from the controller may not know all the nodes that have to be asked.
             duty.committer().confirmStanding();
@@ -64,6 +64,6 @@ final class Collector implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
     }
 }

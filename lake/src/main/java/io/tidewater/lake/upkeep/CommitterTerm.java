@@ -5,11 +5,11 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.commit.Committer;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.util.function.ToLongFunction;
 
 /** What the upkeep of one table works with, during one term as its committer. */
@@ -20,12 +20,17 @@ public record CommitterTerm(
         NodeCatalog catalog,
         Committer committer,
         LakeSettings settings,
-        Tasks tasks) {
+        Threads threads) {
     /** For a request of background work to the store. */
     static final long STORE_TIMEOUT_MILLIS = 60_000;
 
+    /** A task of this table, which sleeps until it is woken. */
+    Task task(String work, Task.Step step) {
+        return node.background().task(work, tableId, threads, step);
+    }
+
     /** A step that works on the newest version, once there is one. */
-    Loop.Step pinned(ToLongFunction<KnownVersion> step) {
+    Task.Step pinned(ToLongFunction<KnownVersion> step) {
         return () -> {
             try (PinnedVersion version = catalog.pinKnown(tableId)) {
                 return version == null ? 100 : step.applyAsLong(version.known());

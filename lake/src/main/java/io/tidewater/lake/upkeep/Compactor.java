@@ -11,10 +11,11 @@ import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -48,11 +49,12 @@ final class Compactor implements AutoCloseable {
     private final CommitterTerm duty;
     private final MergePolicy policy;
     private final Expirer expirer;
-    private final Loop loop;
+    private final Task task;
+    private final Trouble merging;
     private volatile long debtBytes;
     private volatile long oldestBasis = Long.MAX_VALUE;
 
-    // Owned by the loop.
+    // Owned by the task.
     private final OutdatedFiles outdated = new OutdatedFiles();
     private final List<Running> running = new ArrayList<>();
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
@@ -64,13 +66,14 @@ final class Compactor implements AutoCloseable {
         this.duty = duty;
         this.expirer = new Expirer(duty);
         this.policy = new MergePolicy(duty.settings());
-        this.loop = new Loop("Compacting table " + duty.tableId());
-        Loop.Step round = duty.pinned(this::round);
-        loop.start(duty.tasks(), () -> {
+        this.merging = duty.node().background().trouble("Merging files", duty.tableId());
+        Task.Step round = duty.pinned(this::round);
+        this.task = duty.task("Applying retention and planning merges", () -> {
             // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
             reap();
             return round.run();
         });
+        task.wake();
     }
 
     /** The bytes that the merges which are due or running have to read. */
@@ -92,18 +95,26 @@ final class Compactor implements AutoCloseable {
             }
             if (job.done().isDone()) {
                 running.remove(job);
-                if (job.done().isCompletedExceptionally()) {
-                    Loop.report("A merge on node " + job.worker(), job.done().exceptionNow());
-                    boolean silent =
-                            TidewaterException.from(job.done().exceptionNow()).code() == ErrorCode.TIMEOUT;
+                if (!job.done().isCompletedExceptionally()) {
+                    merging.succeeded();
+                } else {
+                    TidewaterException failure =
+                            TidewaterException.from(job.done().exceptionNow());
+                    if (failure.code() != ErrorCode.OVERLOADED) {
+                        merging.failed(new TidewaterException(
+                                failure.code(),
+                                "On node %s: %s".formatted(job.worker(), failure.getMessage()),
+                                failure));
+                    }
+                    boolean silent = failure.code() == ErrorCode.TIMEOUT;
                     long pauseMillis = silent && job.call().isCompletedExceptionally()
                             ? SILENT_WORKER_MILLIS
                             : FAILED_WORKER_MILLIS;
-                    avoidedUntilMillis.merge(job.worker(), Tasks.nowMillis() + pauseMillis, Math::max);
+                    avoidedUntilMillis.merge(job.worker(), Threads.nowMillis() + pauseMillis, Math::max);
                 }
             }
         }
-        avoidedUntilMillis.values().removeIf(untilMillis -> Tasks.nowMillis() >= untilMillis);
+        avoidedUntilMillis.values().removeIf(untilMillis -> Threads.nowMillis() >= untilMillis);
     }
 
     private long round(KnownVersion version) {
@@ -124,7 +135,10 @@ final class Compactor implements AutoCloseable {
             List<FileEntry> free = unsettledFiles(version)
                     .filter(entry -> !busy.contains(entry.key()))
                     .toList();
-            jobs.addAll(0, policy.plan(root, free, nodes, today, Tasks.nowMillis()));
+            jobs.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
+        }
+        if (jobs.isEmpty() && running.isEmpty()) {
+            merging.succeeded();
         }
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
                 .mapToLong(MergePolicy.Job::bytes)
@@ -196,13 +210,13 @@ final class Compactor implements AutoCloseable {
         CompletableFuture<Committer.Verdict> done =
                 call.thenCompose(merged -> duty.committer().submit(new Change.Replace(job.inputs(), merged.outputs())));
         running.add(new Running(job, worker, root.version(), call, done));
-        done.thenRun(loop::wake);
+        done.thenRun(task::wake);
         watch(worker, call);
     }
 
     /** Fails the call once its worker stops answering. A result that still comes is never committed, and is swept. */
     private void watch(String worker, CompletableFuture<?> call) {
-        CompletableFuture.delayedExecutor(PROBE_GAP_MILLIS, TimeUnit.MILLISECONDS, duty.tasks())
+        CompletableFuture.delayedExecutor(PROBE_GAP_MILLIS, TimeUnit.MILLISECONDS, duty.threads())
                 .execute(() -> {
                     if (!call.isDone()) {
                         duty.node()
@@ -221,6 +235,7 @@ final class Compactor implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
+        merging.close();
     }
 }

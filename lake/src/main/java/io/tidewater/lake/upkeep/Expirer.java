@@ -8,8 +8,8 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.lake.upkeep.Retention.Need;
+import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -67,13 +67,13 @@ final class Expirer {
             return false;
         }
         duty.committer().commit(agreed.newFloor());
-        pace.noteSet(agreed.targetMicros(), Tasks.nowMillis());
+        pace.noteSet(agreed.targetMicros(), Threads.nowMillis());
         return true;
     }
 
     private Retention retention(Root root, Column time, long wallClockMillis) {
         long target = Retention.targetMicros(root, wallClockMillis);
-        return new Retention(root, time, pace.allows(target, Tasks.nowMillis()) ? target : Floors.NO_TIME);
+        return new Retention(root, time, pace.allows(target, Threads.nowMillis()) ? target : Floors.NO_TIME);
     }
 
     private List<FileEntry> survey(KnownVersion version, Retention retention) {

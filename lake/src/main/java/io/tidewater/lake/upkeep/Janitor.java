@@ -5,12 +5,13 @@ import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
-import io.tidewater.lake.task.Loop;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,10 +27,10 @@ public final class Janitor implements AutoCloseable {
     private final Cluster cluster;
     private final TableStore store;
     private final LakeSettings settings;
-    private final Loop loop = new Loop("Deleting dropped tables");
+    private final Task task;
     private final AtomicBoolean asked = new AtomicBoolean();
 
-    // Owned by the loop.
+    // Owned by the task.
     private final Map<Long, Dropped> tables = new HashMap<>();
 
     private static final class Dropped {
@@ -42,22 +43,23 @@ public final class Janitor implements AutoCloseable {
         }
     }
 
-    public Janitor(NodeContext node, Cluster cluster, ObjectStore store, LakeSettings settings, Tasks tasks) {
+    public Janitor(NodeContext node, Cluster cluster, ObjectStore store, LakeSettings settings, Threads threads) {
         this.node = node;
         this.cluster = cluster;
         this.store = new TableStore(store.at(ObjectStore.Priority.BACKGROUND));
         this.settings = settings;
-        loop.start(tasks, this::round);
+        this.task = node.background().task("Deleting dropped tables", Background.NO_TABLE, threads, this::round);
+        task.wake();
     }
 
     public void onDrop() {
         asked.set(true);
-        loop.wake();
+        task.wake();
     }
 
     private long round() {
         if (asked.getAndSet(false) || isLowestNode()) {
-            long notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
+            long notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
             store.forEachPage(
                     Keys.DROPPED,
                     CommitterTerm.STORE_TIMEOUT_MILLIS,
@@ -71,7 +73,7 @@ public final class Janitor implements AutoCloseable {
 
     /** Returns whether the table is finished with: a listing, a grace period after the last deletion, found nothing. */
     private boolean purge(long tableId, Dropped table) {
-        if (Tasks.nowMillis() < table.notBeforeMillis
+        if (Threads.nowMillis() < table.notBeforeMillis
                 || !table.pins.ask(NodeCatalog.PinQuery.DROPPED, Long.MAX_VALUE).isEmpty()) {
             return false;
         }
@@ -83,7 +85,7 @@ public final class Janitor implements AutoCloseable {
                 delete(objects);
             }
         });
-        table.notBeforeMillis = Tasks.nowMillis() + settings.graceMillis();
+        table.notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
         if (!found.get()) {
             delete(List.of(Keys.loans(tableId)));
             delete(List.of(Keys.dropped(tableId)));
@@ -105,6 +107,6 @@ public final class Janitor implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
     }
 }

@@ -8,13 +8,13 @@ import io.tidewater.core.wire.Method;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.lake.format.FileEntry;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -48,9 +47,9 @@ public final class MergeWorker implements AutoCloseable {
     /** Answers at once, on the connection that merges use. */
     static final Method<Empty, Empty> PROBE = Method.of(305, "lake.probe", Method.Lane.BULK, Empty.class, Empty.class);
 
-    private record Lane(ExecutorService threads, Semaphore room) {
+    private record Lane(Threads threads, Semaphore room) {
         Lane(String name, int threads) {
-            this(Tasks.pool(name, threads), new Semaphore(threads * JOBS_PER_THREAD));
+            this(Threads.platform(name, threads), new Semaphore(threads * JOBS_PER_THREAD));
         }
     }
 
@@ -58,7 +57,7 @@ public final class MergeWorker implements AutoCloseable {
     private final ParquetFiles parquet;
     private final Uploader uploader;
     private final long targetFileBytes;
-    private final Tasks tasks;
+    private final Threads threads;
     private final BooleanSupplier sealsBehind;
     private final Lane small;
     private final Lane large;
@@ -72,17 +71,17 @@ public final class MergeWorker implements AutoCloseable {
             ParquetFiles parquet,
             Uploader uploader,
             LakeSettings settings,
-            Tasks tasks,
+            Threads threads,
             BooleanSupplier sealsBehind) {
         this.sealsBehind = sealsBehind;
         this.cache = cache.at(ObjectStore.Priority.BACKGROUND);
         this.parquet = parquet;
         this.uploader = uploader;
         this.targetFileBytes = settings.targetFileBytes();
-        this.tasks = tasks;
-        int threads = Math.clamp(node.cores() / 8, 1, 2);
-        this.small = new Lane("lake-merge-small", threads);
-        this.large = new Lane("lake-merge-large", threads);
+        this.threads = threads;
+        int count = Math.clamp(node.cores() / 8, 1, 2);
+        this.small = new Lane("lake-merge-small", count);
+        this.large = new Lane("lake-merge-large", count);
         this.rows = node.metrics().counter("lake_merged_rows_total", "Rows written by compaction on this node");
         this.bytes = node.metrics().counter("lake_merged_bytes_total", "Bytes written by compaction on this node");
         this.millis = node.metrics().counter("lake_merge_milliseconds_total", "Time spent writing them");
@@ -101,7 +100,7 @@ public final class MergeWorker implements AutoCloseable {
             return CompletableFuture.failedFuture(
                     new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another merge"));
         }
-        return tasks.supply(() -> run(order, lane))
+        return threads.supply(() -> run(order, lane))
                 .whenComplete((_, _) -> lane.room().release());
     }
 
@@ -122,7 +121,7 @@ public final class MergeWorker implements AutoCloseable {
             }
             List<ParquetFiles.Written> withRows =
                     written.stream().filter(file -> file.rowCount() > 0).toList();
-            return new Merged(Tasks.inParallel(withRows, file -> {
+            return new Merged(Threads.inParallel(withRows, file -> {
                 int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
                 DataFile uploaded = uploader.upload(
                         order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
@@ -155,20 +154,19 @@ public final class MergeWorker implements AutoCloseable {
         Deadline deadline = Deadline.afterMillis(Uploader.timeoutMillis(job.bytes()));
         Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
         try {
-            List<Path> paths = Tasks.inParallel(job.inputs(), input -> {
+            List<Path> paths = Threads.inParallel(job.inputs(), input -> {
                 FileCache.Lease lease = cache.open(input.key(), input.file().sizeBytes(), deadline);
                 leases.add(lease);
                 return lease.path();
             });
-            return Deadline.afterMillis(Integer.MAX_VALUE)
-                    .await(CompletableFuture.supplyAsync(() -> merge(order, paths), lane.threads()));
+            return Deadline.afterMillis(Integer.MAX_VALUE).await(lane.threads().supply(() -> merge(order, paths)));
         } finally {
             leases.forEach(FileCache.Lease::close);
         }
     }
 
     private List<ParquetFiles.Written> merge(Order order, List<Path> paths) {
-        long startMillis = Tasks.nowMillis();
+        long startMillis = Threads.nowMillis();
         try {
             return parquet.merge(
                     order.table(),
@@ -178,13 +176,13 @@ public final class MergeWorker implements AutoCloseable {
                             targetFileBytes,
                             order.job().floors()));
         } finally {
-            millis.add(Tasks.nowMillis() - startMillis);
+            millis.add(Threads.nowMillis() - startMillis);
         }
     }
 
     @Override
     public void close() {
-        Tasks.stop(small.threads());
-        Tasks.stop(large.threads());
+        small.threads().close();
+        large.threads().close();
     }
 }

@@ -6,10 +6,10 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,8 +78,8 @@ final class PinSurvey {
     private List<Garbage.Versions> assume(Member silent, long currentVersion) {
         long last = Long.MAX_VALUE;
         if (silent.state() == Member.State.DOWN) {
-            Down since = down.computeIfAbsent(silent.id(), _ -> new Down(currentVersion, Tasks.nowMillis()));
-            if (Tasks.nowMillis() - since.sinceMillis() >= downGraceMillis) {
+            Down since = down.computeIfAbsent(silent.id(), _ -> new Down(currentVersion, Threads.nowMillis()));
+            if (Threads.nowMillis() - since.sinceMillis() >= downGraceMillis) {
                 return List.of();
             }
             last = since.version();

@@ -9,7 +9,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Loop;
+import io.tidewater.spi.task.Task;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -34,9 +34,9 @@ final class Sweeper implements AutoCloseable {
     private final CommitterTerm duty;
     private final Garbage garbage;
     private final LongSupplier oldestRunningBasis;
-    private final Loop loop;
+    private final Task task;
 
-    // Owned by the loop.
+    // Owned by the task.
     private Set<String> suspects = Set.of();
     private long sweptVersion;
     private int skipped;
@@ -45,8 +45,8 @@ final class Sweeper implements AutoCloseable {
         this.duty = duty;
         this.garbage = garbage;
         this.oldestRunningBasis = oldestRunningBasis;
-        this.loop = new Loop("Sweeping table " + duty.tableId());
-        loop.start(duty.tasks(), duty.pinned(this::round));
+        this.task = duty.task("Finding stray objects", duty.pinned(this::round));
+        task.wake();
     }
 
     private long round(KnownVersion version) {
@@ -117,6 +117,6 @@ final class Sweeper implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.close();
+        task.close();
     }
 }

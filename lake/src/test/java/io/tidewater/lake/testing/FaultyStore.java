@@ -5,7 +5,9 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -34,6 +36,9 @@ public class FaultyStore extends MemoryObjectStore {
 
     /** Runs before a GET. It may block or throw. */
     public volatile Consumer<String> beforeGet = _ -> {};
+
+    public volatile boolean refusesUploads;
+    public volatile boolean refusesDeletions;
 
     private final Queue<Runnable> latePuts = new ConcurrentLinkedQueue<>();
 
@@ -70,6 +75,24 @@ public class FaultyStore extends MemoryObjectStore {
     public void put(String key, byte[] bytes, Deadline deadline) {
         super.put(key, bytes, deadline);
         afterPut.accept(key);
+    }
+
+    @Override
+    public void putFile(String key, Path file, Deadline deadline) {
+        refuseIf(refusesUploads);
+        super.putFile(key, file, deadline);
+    }
+
+    @Override
+    public void delete(Collection<String> keys, Deadline deadline) {
+        refuseIf(refusesDeletions);
+        super.delete(keys, deadline);
+    }
+
+    private static void refuseIf(boolean refuses) {
+        if (refuses) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Access denied");
+        }
     }
 
     @Override

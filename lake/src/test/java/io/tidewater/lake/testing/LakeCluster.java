@@ -7,7 +7,6 @@ import io.tidewater.lake.LakePart;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
@@ -17,6 +16,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -227,7 +227,7 @@ public final class LakeCluster implements AutoCloseable {
             assertThat(deadline.hasPassed())
                     .as("gave up waiting for %s to go", garbage)
                     .isFalse();
-            Tasks.backOff(4);
+            Threads.backOff(4);
         }
     }
 

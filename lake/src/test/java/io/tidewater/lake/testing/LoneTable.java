@@ -12,9 +12,9 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
-import io.tidewater.lake.task.Tasks;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +39,7 @@ public final class LoneTable implements AutoCloseable {
 
     private final TableDefinition table;
     private final LakeSettings settings = Tables.settings();
-    private final Tasks tasks = new Tasks();
+    private final Threads tasks = Threads.virtual("lake");
     private final NodeCatalog catalog;
     private final TableWriter writer;
 

@@ -8,6 +8,7 @@ import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.objects.ObjectStore.Priority;
+import io.tidewater.spi.task.Threads;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,8 +18,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -46,12 +45,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     /** What the caches of all priorities have in common. */
     private record Shared(
-            Path scratch,
-            CacheSpace space,
-            Fetcher fetcher,
-            ScheduledExecutorService trimmer,
-            LongAdder hits,
-            LongAdder misses) {}
+            Path scratch, CacheSpace space, Fetcher fetcher, Threads trimmer, LongAdder hits, LongAdder misses) {}
 
     private final Shared shared;
     private final Priority priority;
@@ -90,9 +84,13 @@ public final class DiskCache implements FileCache, AutoCloseable {
                     context.memoryBytes() / MEMORY_SHARE_FOR_FETCHES,
                     context.settings().get(VERIFY_INTERVAL),
                     metrics);
-            ScheduledExecutorService trimmer = Executors.newSingleThreadScheduledExecutor(
-                    Thread.ofVirtual().factory());
-            trimmer.scheduleWithFixedDelay(space::trim, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            Threads trimmer = Threads.virtual("cache-trim");
+            context.background()
+                    .repeat(
+                            "Trimming the file cache",
+                            trimmer,
+                            TimeUnit.SECONDS.toMillis(TRIM_INTERVAL_SECONDS),
+                            space::trim);
             LongAdder hits = metrics.counter("cache_hits_total", "Opens that fetched nothing");
             LongAdder misses = metrics.counter("cache_misses_total", "Opens that fetched from the store");
             return new DiskCache(new Shared(scratch, space, fetcher, trimmer, hits, misses), Priority.URGENT);
@@ -176,7 +174,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     @Override
     public void close() {
-        shared.trimmer().shutdownNow();
+        shared.trimmer().close();
     }
 
     private void tryAdopt(String key, Path file) throws IOException, InterruptedException {

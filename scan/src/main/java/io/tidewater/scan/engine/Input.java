@@ -1,6 +1,5 @@
 package io.tidewater.scan.engine;
 
-import io.tidewater.core.Cut;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -64,7 +63,7 @@ public sealed interface Input {
 
     /** A retention floor. Rows without a time are never below it. */
     record Floor(Column time, long micros) {
-        /** Null if there is no time column or the floor is {@link Cut#NO_FLOOR}. */
+        /** Null if there is no time column or the floor is {@link Floors#NO_TIME}. */
         public static @Nullable Floor of(@Nullable Column time, long micros) {
             return time == null || micros == Floors.NO_TIME ? null : new Floor(time, micros);
         }

@@ -20,11 +20,11 @@ import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.task.Threads;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,8 +45,7 @@ public final class Worker implements AutoCloseable {
     private final TaskRun.Tools tools;
 
     /** Two threads, since copying a backlog takes long. */
-    private final ScheduledThreadPoolExecutor sweeper = new ScheduledThreadPoolExecutor(
-            2, Thread.ofPlatform().name("scan-sweeper-", 0).daemon().factory());
+    private final Threads sweeper = Threads.platform("scan-sweeper", 2);
 
     private final Map<RunId, Exchange> running = new ConcurrentHashMap<>();
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
@@ -68,8 +67,7 @@ public final class Worker implements AutoCloseable {
                         "scan_backlog_copy_bytes",
                         "Local files that keep a long backlog cheap to query",
                         copies::sizeBytes);
-        sweeper.scheduleWithFixedDelay(
-                copies::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        node.background().repeat("Copying long backlogs for scans", sweeper, HotKeys.SWEEP_MILLIS, copies::sweep);
         HotKeys hotKeys = new HotKeys(hotTier, copies, node.memoryBytes() / 32);
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
@@ -83,8 +81,7 @@ public final class Worker implements AutoCloseable {
                 rollups,
                 maxRollupRows,
                 new Semaphore(Math.max(2, node.cores())));
-        sweeper.scheduleWithFixedDelay(
-                hotKeys::sweep, HotKeys.SWEEP_MILLIS, HotKeys.SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
         Fanout fanout = node.peers().fanout();
@@ -106,7 +103,7 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        sweeper.shutdownNow();
+        sweeper.close();
         threads.shutdown();
         running.values().forEach(Worker::stop);
         try {

@@ -11,6 +11,8 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +89,11 @@ public final class ClusterTables {
                                 "lag_ms BIGINT",
                                 "behind BOOLEAN",
                                 "reason TEXT"),
-                        this::watermarks));
+                        this::watermarks),
+                new Table(
+                        "failures",
+                        fields("node_id TEXT", "table_name TEXT", "task TEXT", "failing_seconds BIGINT", "error TEXT"),
+                        this::failures));
     }
 
     private Stream<List<@Nullable Object>> nodes(Deadline deadline) {
@@ -103,7 +110,8 @@ public final class ClusterTables {
         return state.members().values().stream()
                 .sorted(Comparator.comparing(Member::id))
                 .map(member -> {
-                    Map<String, Double> values = byNode.getOrDefault(member.id(), new NodeReports.Report(Map.of()))
+                    Map<String, Double> values = byNode.getOrDefault(
+                                    member.id(), new NodeReports.Report(Map.of(), List.of()))
                             .values();
                     return row(
                             member.id(),
@@ -160,6 +168,22 @@ public final class ClusterTables {
                                             reason != null,
                                             reason);
                                 })));
+    }
+
+    private Stream<List<@Nullable Object>> failures(Access access, Deadline deadline) {
+        Map<Long, String> names = readable(access)
+                .map(TablePlacement::definition)
+                .collect(Collectors.toMap(TableDefinition::id, TableDefinition::name));
+        return deadline.await(reports.all()).entrySet().stream()
+                .flatMap(node -> node.getValue().failing().stream()
+                        .filter(failing ->
+                                failing.tableId() == Background.NO_TABLE || names.containsKey(failing.tableId()))
+                        .map(failing -> row(
+                                node.getKey(),
+                                names.get(failing.tableId()),
+                                failing.work(),
+                                failing.forMillis() / 1_000,
+                                failing.error())));
     }
 
     private Stream<TablePlacement> readable(Access access) {

@@ -13,6 +13,7 @@ import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.Background;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -33,8 +34,8 @@ public final class NodeReports {
     /** A frozen node is given up after a quarter of this. */
     private static final long TIMEOUT_MILLIS = 3_000;
 
-    /** Metrics by name. */
-    public record Report(Map<String, Double> values) {}
+    /** Metrics by name, and the background work that keeps failing. */
+    public record Report(Map<String, Double> values, List<Background.Failing> failing) {}
 
     /** Gives the metrics with these names, or all if there are none. */
     private static final GroupMethod<List<String>, Empty, Report> REPORT = new GroupMethod<>(
@@ -63,18 +64,17 @@ public final class NodeReports {
                 () -> Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory());
         fanout.serve(
                 REPORT,
-                (names, _, _) ->
-                        CompletableFuture.supplyAsync(() -> report(metrics, names), Thread::startVirtualThread));
+                (names, _, _) -> CompletableFuture.supplyAsync(() -> report(node, names), Thread::startVirtualThread));
     }
 
-    private static Report report(Metrics metrics, List<String> names) {
+    private static Report report(NodeContext node, List<String> names) {
         Map<String, Double> values = new HashMap<>();
-        metrics.all().forEach((name, metric) -> {
+        node.metrics().all().forEach((name, metric) -> {
             if (names.isEmpty() || names.contains(name)) {
                 values.put(name, metric.value().getAsDouble());
             }
         });
-        return new Report(values);
+        return new Report(values, node.background().failing());
     }
 
     /** By node, for those that answer in time. */

@@ -35,4 +35,9 @@ public interface Catalog {
 
     /** Someone waits for rows that this node leads and has replicated to become durable: seals them at once. */
     void sealNow(long tableId);
+
+    /** Why this node's last attempt to make a table's rows durable failed, or empty. */
+    default String sealingError(long tableId) {
+        return "";
+    }
 }

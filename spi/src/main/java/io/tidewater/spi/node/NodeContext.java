@@ -1,5 +1,6 @@
 package io.tidewater.spi.node;
 
+import io.tidewater.spi.task.Background;
 import java.nio.file.Path;
 
 /**
@@ -18,4 +19,17 @@ public record NodeContext(
         long memoryBytes,
         Settings settings,
         Metrics metrics,
-        Peers peers) {}
+        Peers peers,
+        Background background) {
+    public NodeContext(
+            String nodeId,
+            long runId,
+            Path directory,
+            int cores,
+            long memoryBytes,
+            Settings settings,
+            Metrics metrics,
+            Peers peers) {
+        this(nodeId, runId, directory, cores, memoryBytes, settings, metrics, peers, new Background(metrics));
+    }
+}

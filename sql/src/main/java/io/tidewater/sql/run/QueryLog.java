@@ -10,6 +10,7 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,9 +21,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -62,8 +60,7 @@ final class QueryLog implements AutoCloseable {
     private final LongAdder failures;
 
     /** Ending a statement waits for DuckDB to let go of its inputs, so no network thread may do it. */
-    private final ScheduledExecutorService reaper = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("query-reaper").daemon().factory());
+    private final Threads reaper = Threads.platform("query-reaper", 1);
 
     QueryLog(NodeContext node, Cluster cluster) {
         this.node = node;
@@ -71,8 +68,8 @@ final class QueryLog implements AutoCloseable {
         statements = node.metrics().counter("queries_total", "SQL statements that this node has coordinated");
         failures = node.metrics().counter("query_failures_total", "SQL statements that failed or were cancelled");
         node.metrics().gauge("queries_running", "SQL statements that have begun and not ended", running::size);
-        node.peers().serve(INQUIRE, (inquiry, _) -> CompletableFuture.supplyAsync(() -> answer(inquiry), reaper));
-        reaper.scheduleWithFixedDelay(this::endAbandoned, 1, 1, TimeUnit.SECONDS);
+        node.peers().serve(INQUIRE, (inquiry, _) -> reaper.supply(() -> answer(inquiry)));
+        node.background().repeat("Ending abandoned statements", reaper, 1_000, this::endAbandoned);
     }
 
     RunningQuery begin(QueryRequest request, Access access) {
@@ -104,7 +101,7 @@ final class QueryLog implements AutoCloseable {
 
     @Override
     public void close() {
-        reaper.shutdownNow();
+        reaper.close();
         running.values()
                 .forEach(query -> query.end(new TidewaterException(ErrorCode.UNAVAILABLE, "This node is stopping")));
     }

@@ -1,2 +1,0 @@
-/** Background threads. */
-package io.tidewater.lake.task;
