@@ -90,10 +90,20 @@ PLANNER_BUGS = {
     "partial-cover-counts-as-whole": ("Tiling", "unread = unread.minus(ranges);", "unread = PositionRanges.EMPTY;"),
 }
 
+RESTORE_BUGS = {
+    "restores-over-other-voters": ("Founding", "found.voters().equals(voters)", "true"),
+    "restore-does-not-listen": ("Founding", "claimed && clockMillis.getAsLong() < dueMillis", "false"),
+    "restore-outruns-leases": ("Founding", "restoring ? times.outlastMillis() : 0", "0"),
+    "record-is-read-once": ("RecordKeeper", "|| nowMillis >= checkAtMillis", ""),
+}
+SURVIVOR_BUGS = {
+    "adopts-a-later-incarnation": ("NodeCatalog", "incarnation.require(tableId, pointer);", ""),
+}
 # The log's own simulation is quicker, and its controller more hostile than the real one.
 LOG_SIMULATION = "io.tidewater.log.sim.Simulation"
 CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
 LEASE_SIMULATION = "io.tidewater.control.leader.LeaseSimulation"
+RESTORE_SIMULATION = "io.tidewater.sim.RestoreSimulation"
 BUGS = {
     name: (module, simulation, *bug)
     for module, simulation, bugs in [
@@ -102,6 +112,8 @@ BUGS = {
         ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
+        ("control", RESTORE_SIMULATION, RESTORE_BUGS),
+        ("lake", RESTORE_SIMULATION, SURVIVOR_BUGS),
     ]
     for name, bug in bugs.items()
 }

@@ -12,6 +12,13 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-spi</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-log</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

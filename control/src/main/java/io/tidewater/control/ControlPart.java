@@ -3,11 +3,15 @@ package io.tidewater.control;
 import io.tidewater.control.link.ControllerLink;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.Identity;
+import io.tidewater.control.store.Joining;
 import io.tidewater.control.store.RecordCheck;
+import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
@@ -42,7 +46,8 @@ public final class ControlPart implements AutoCloseable {
     public static final String REMOVE_RISK =
             "No row is at risk: only a stopped node that holds no replicas is removed. If it starts again, it joins as new.";
     public static final String DISCARD_LOGS_RISK =
-            "Every row that is not durable in the object store is lost for good, including those acknowledged as replicated.";
+            "Every row that is not durable in the object store is lost for good, including those acknowledged as replicated."
+                    + " If a restore is waiting, it goes ahead and ends any other cluster that uses the same bucket and prefix.";
 
     /**
      * @param leader the controller's leader, if this node has heard from one lately
@@ -60,11 +65,14 @@ public final class ControlPart implements AutoCloseable {
             @Nullable String votingTrouble) {}
 
     private final List<String> voters;
+    private final Joining joining;
     private final ControllerLink link;
     private final @Nullable ControllerService service;
 
-    private ControlPart(List<String> voters, ControllerLink link, @Nullable ControllerService service) {
+    private ControlPart(
+            List<String> voters, Joining joining, ControllerLink link, @Nullable ControllerService service) {
         this.voters = voters;
+        this.joining = joining;
         this.link = link;
         this.service = service;
     }
@@ -76,22 +84,36 @@ public final class ControlPart implements AutoCloseable {
             ObjectStore store,
             Supplier<DurableTables> tables,
             LongSupplier logIncarnation) {
+        return start(
+                context, self, store, tables, logIncarnation, new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS));
+    }
+
+    static ControlPart start(
+            NodeContext context,
+            Member self,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            LongSupplier logIncarnation,
+            RecordKeeper.Times times) {
         Map<String, String> addresses = context.settings().get(ControlSettings.VOTERS);
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        CompletableFuture<Void> seated = CompletableFuture.completedFuture(null);
+        Joining joining = new Joining(context, store, voters);
+        CompletableFuture<Identity> seated = joining.proved();
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
-            service = new ControllerService(context, voters, store, tables);
-            seated = service.start();
+            service = new ControllerService(context, voters, store, tables, times);
+            seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);
+        link.subscribe(_ -> joining.joined(link.clusterId()));
+        joining.start();
         context.metrics()
                 .gauge(
                         "controller_leader",
@@ -102,7 +124,7 @@ public final class ControlPart implements AutoCloseable {
                         "definitions_lease",
                         "1 if this node can prove its tables and keys current, and so serves clients",
                         () -> link.holdsLease() ? 1 : 0);
-        return new ControlPart(voters, link, service);
+        return new ControlPart(voters, joining, link, service);
     }
 
     public Cluster cluster() {
@@ -121,12 +143,13 @@ public final class ControlPart implements AutoCloseable {
 
     public Description describe() {
         ClusterState state = link.state();
+        String unproved = joining.waitingFor();
         return new Description(
                 voters,
                 link.leader(),
                 state.incarnation(),
                 state.version(),
-                link.waitingFor(),
+                unproved != null ? unproved : link.waitingFor(),
                 link.leaseTrouble(),
                 service == null ? null : service.votingTrouble());
     }
@@ -164,7 +187,7 @@ public final class ControlPart implements AutoCloseable {
         return link.request(new Command.Remove(nodeId), deadline);
     }
 
-    /** Lets a restore go ahead, and nodes join, although logs of another incarnation survive. See {@link #DISCARD_LOGS_RISK}. */
+    /** Lets a restore go ahead, and nodes join, although logs or nodes of another incarnation survive. See {@link #DISCARD_LOGS_RISK}. */
     public CompletableFuture<Void> discardLogs(Deadline deadline) {
         return link.request(new Command.DiscardLogs(), deadline);
     }
@@ -179,6 +202,7 @@ public final class ControlPart implements AutoCloseable {
 
     @Override
     public void close() {
+        joining.close();
         link.close();
         if (service != null) {
             service.close();

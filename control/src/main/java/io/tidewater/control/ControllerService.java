@@ -8,6 +8,7 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
@@ -45,7 +46,12 @@ final class ControllerService implements AutoCloseable {
     private boolean rehearsed;
     private @Nullable ScheduledFuture<?> nextTick;
 
-    ControllerService(NodeContext context, List<String> voters, ObjectStore store, Supplier<DurableTables> tables) {
+    ControllerService(
+            NodeContext context,
+            List<String> voters,
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            RecordKeeper.Times times) {
         this.context = context;
         this.voters = voters;
         timing = ControlSettings.timing(context.settings());
@@ -55,12 +61,12 @@ final class ControllerService implements AutoCloseable {
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
         surroundings = new ControllerTerm.Surroundings(
-                context, voter, store, tables, thread, () -> tickWithin(Controller.TICK_MILLIS));
+                context, voter, store, tables, times, thread, () -> tickWithin(Controller.TICK_MILLIS));
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
-    /** See {@link Voter#start}. */
-    CompletableFuture<Void> start() {
+    /** The voter takes its seat once it may. For the future, see {@link Voter#start}. */
+    CompletableFuture<Void> start(CompletableFuture<?> mayVote) {
         Peers peers = context.peers();
         peers.serve(
                 ControlProtocol.REGISTER,
@@ -80,7 +86,7 @@ final class ControllerService implements AutoCloseable {
         peers.onDisconnect(this::syncSoon);
 
         thread.execute(this::tick);
-        return voter.start();
+        return mayVote.thenCompose(_ -> voter.start());
     }
 
     @Nullable

@@ -19,6 +19,7 @@ import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,6 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerTerm.class);
 
     private static final long STORE_RETRY_MILLIS = 250;
-    private static final long FOUNDING_RETRY_MILLIS = 50;
 
     /** A new leader first does what needs no store, such as failovers. */
     private static final long YIELD_INTERVAL_MILLIS = 2_000;
@@ -54,6 +54,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             Voter voter,
             ObjectStore store,
             Supplier<DurableTables> tables,
+            RecordKeeper.Times times,
             Executor thread,
             Runnable hurry) {}
 
@@ -224,14 +225,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
-    public long prepareFounding(ClusterRecord stored) {
-        while (true) {
-            long incarnation = call(current -> CompletableFuture.completedFuture(current.prepareFounding(stored)));
-            if (incarnation != 0) {
-                return incarnation;
-            }
-            pause(FOUNDING_RETRY_MILLIS);
-        }
+    public long prepareFounding(ClusterRecord stored, @Nullable String objection) {
+        return call(current -> CompletableFuture.completedFuture(current.prepareFounding(stored, objection)));
     }
 
     @Override
@@ -245,8 +240,8 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     @Override
-    public void ceilingStored(int epochCeiling) {
-        around.thread().execute(() -> handle(current -> current.ceilingStored(epochCeiling)));
+    public void recordStored(ClusterRecord record) {
+        around.thread().execute(() -> handle(current -> current.recordStored(record)));
     }
 
     @Override
@@ -279,21 +274,27 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     }
 
     private void keepRecord() {
-        RecordKeeper records = new RecordKeeper(around.store(), around.tables(), this);
+        RecordKeeper records = new RecordKeeper(new RecordKeeper.Surroundings(
+                around.store(),
+                around.tables(),
+                this,
+                around.context().settings().get(ControlSettings.VOTERS),
+                around.times(),
+                Deadline::nowMillis,
+                new SecureRandom()));
         while (!ended) {
             try {
                 long version = state.version();
-                boolean level = records.step();
+                long waitMillis = records.step();
+                long dueMillis = nowMillis() + waitMillis;
                 storeTrouble = null;
                 // Blocking calls inside a step can use up a wake-up, so the version decides.
-                while (level && !ended && state.version() == version) {
-                    LockSupport.park();
+                while (!ended && state.version() == version && nowMillis() < dueMillis) {
+                    pause(dueMillis - nowMillis());
                 }
             } catch (RuntimeException e) {
                 if (storeTrouble == null && !ended) {
-                    LOG.warn(
-                            "The controller cannot reach its record in the store, and keeps trying: {}",
-                            e.getMessage());
+                    LOG.warn("The controller cannot use its record in the store, and keeps trying: {}", e.getMessage());
                 }
                 storeTrouble = e.getMessage();
                 pause(STORE_RETRY_MILLIS);

@@ -39,6 +39,9 @@ final class FakeCatalog implements DurableTables {
 
     @Override
     public List<PartitionState> loadState(long tableId, Deadline deadline) {
-        throw new AssertionError("The controller has no use for a partition's state");
+        if (!definitions.containsKey(tableId)) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "No table " + tableId);
+        }
+        return List.of();
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.control;
 
 import static io.tidewater.spi.testing.Waiting.await;
 
+import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Cluster;
@@ -39,9 +40,12 @@ import org.apache.ratis.util.FileUtils;
 final class TestCluster implements AutoCloseable {
     static final List<String> VOTERS = List.of("n1", "n2", "n3");
 
+    /** These nodes serve no clients, so a restore need not outlast a real lease. */
+    private static final RecordKeeper.Times SHORT_RESTORES = new RecordKeeper.Times(2_400);
+
     private record Running(LoopbackNode node, ControlPart part) {}
 
-    final MemoryObjectStore store = new MemoryObjectStore();
+    final MemoryObjectStore store;
     final FakeCatalog catalog = new FakeCatalog();
     /** By node, the incarnation of the logs that it pretends to have. */
     final Map<String, Long> logs = new ConcurrentHashMap<>();
@@ -49,12 +53,20 @@ final class TestCluster implements AutoCloseable {
     /** Nodes that alone cannot reach the store. */
     final Set<String> cutFromStore = ConcurrentHashMap.newKeySet();
 
+    /** Nodes that have been given a store of their own. */
+    final Map<String, MemoryObjectStore> otherStores = new ConcurrentHashMap<>();
+
     private final Path root;
     private final Map<String, String> settings = new HashMap<>();
     private final Map<String, Integer> ports = new HashMap<>();
     private final Map<String, Running> running = new TreeMap<>();
 
     TestCluster(Path root) {
+        this(root, new MemoryObjectStore());
+    }
+
+    TestCluster(Path root, MemoryObjectStore store) {
+        this.store = store;
         this.root = root;
         settings.put(
                 "cluster.voters",
@@ -84,7 +96,12 @@ final class TestCluster implements AutoCloseable {
         Member self =
                 new Member(id, runId, node.address(), "", "", EnumSet.allOf(Member.Role.class), Member.State.UP, false);
         ControlPart part = ControlPart.start(
-                node.context(), self, storeAsSeenBy(id), () -> catalog, () -> logs.getOrDefault(id, 0L));
+                node.context(),
+                self,
+                storeAsSeenBy(id),
+                () -> catalog,
+                () -> logs.getOrDefault(id, 0L),
+                SHORT_RESTORES);
         part.cluster().subscribe(state -> {
             logs.put(id, state.incarnation());
             part.cluster().activate(Tables.awaitingActivation(state, runId));
@@ -191,7 +208,9 @@ final class TestCluster implements AutoCloseable {
                     try {
                         return method.getName().equals("at")
                                 ? self
-                                : method.invoke(cutFromStore.contains(id) ? unreachable : store, arguments);
+                                : method.invoke(
+                                        cutFromStore.contains(id) ? unreachable : otherStores.getOrDefault(id, store),
+                                        arguments);
                     } catch (InvocationTargetException e) {
                         throw e.getCause();
                     }

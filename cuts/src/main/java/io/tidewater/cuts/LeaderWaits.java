@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class LeaderWaits {
     private static final int MAX_WAITERS = 200_000;
 
-    private record Waiter(List<Token.Mark> marks, Stage stage, CompletableFuture<Empty> done) {}
+    /** Its marks were checked in {@code incarnation}. A later one may have lost them, and its figures pass them all. */
+    private record Waiter(List<Token.Mark> marks, long incarnation, Stage stage, CompletableFuture<Empty> done) {}
 
     private record Watcher(CompletableFuture<Empty> done) {}
 
@@ -74,6 +75,7 @@ final class LeaderWaits {
         if (done.isDone()) {
             return done;
         }
+        long incarnation = cluster.state().incarnation();
         // The log checks each mark against its epoch's end before any figure is compared with it.
         sources.logs()
                 .await(marks, stage.equals(Stage.ACCEPTED) ? Level.ACCEPTED : Level.REPLICATED, deadline)
@@ -83,7 +85,7 @@ final class LeaderWaits {
                     } else if (stage.isInLog()) {
                         done.complete(Empty.VALUE);
                     } else {
-                        enlist(tableId, new Waiter(marks, stage, done));
+                        enlist(tableId, new Waiter(marks, incarnation, stage, done));
                     }
                 });
         return done;
@@ -163,9 +165,11 @@ final class LeaderWaits {
         Map<Stage, DerivedStages.@Nullable Progress> figures = new HashMap<>();
         List<Stage> stages = placement == null ? List.of() : Stage.allOf(placement.definition());
         stages.forEach(stage -> figures.put(stage, stage.isInLog() ? null : sources.progress(tableId, stage)));
+        long incarnation = cluster.state().incarnation();
         List<Waiter> passed = new ArrayList<>();
         for (Waiter waiter : table.waiters.toArray(new Waiter[0])) {
             if (placement == null
+                    || waiter.incarnation() != incarnation
                     || !figures.containsKey(waiter.stage())
                     || waiter.marks().stream()
                             .anyMatch(

@@ -66,7 +66,7 @@ class CutChooserTest {
     }
 
     /** Any other method gives null. */
-    private static <T> T answering(Class<T> type, Map<String, Object> byMethod) {
+    static <T> T answering(Class<T> type, Map<String, Object> byMethod) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, _) -> byMethod.get(method.getName())));
     }

@@ -1,6 +1,7 @@
 package io.tidewater.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PeerPlanners;
@@ -65,7 +66,12 @@ public final class LakePart implements AutoCloseable {
         Uploader uploader = new Uploader(node.nodeId(), store, cache);
         this.store = store;
         this.versions = new NodeCatalog(
-                new TableStore(store), cache, threads, settings.manifestCacheBytes(), new PeerPlanners(node, cluster));
+                new TableStore(store),
+                cache,
+                threads,
+                settings.manifestCacheBytes(),
+                new PeerPlanners(node, cluster),
+                new Incarnation(() -> cluster.state().incarnation(), cluster::noteIncarnation));
         this.lender = new Lender(store, settings.snapshotRetentionMillis());
         this.sealWriter = new SealWriter(node, parquet, uploader);
         Clocks.serve(node.peers());

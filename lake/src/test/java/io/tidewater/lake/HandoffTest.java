@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
@@ -182,6 +184,7 @@ class HandoffTest {
         cluster.writeDurably(1, 5);
         cluster.kill(0);
         cluster.launch(2);
+        cluster.publish();
         try (TableVersion version = cluster.pinCurrent(2)) {
             assertThat(cluster.rows(version)).hasSize(1);
         }
@@ -216,7 +219,12 @@ class HandoffTest {
         cluster.write(1, 6);
         cluster.sealNow();
         await("the old committer has tried several times", () -> pointerReads.get() >= 4);
-        assertThat(cluster.currentFiles()).hasSize(1);
+        try (Threads threads = Threads.virtual("lake");
+                TableVersion restored = LoneTable.newCatalog(cluster.store, threads, Incarnation.fixed(2))
+                        .pinCurrent(Tables.ID, deadline())) {
+            assertThat(cluster.files(restored)).hasSize(1);
+        }
+        assertThatThrownBy(() -> cluster.pinCurrent(1)).hasMessageContaining("incarnation 2");
         assertThatThrownBy(() -> cluster.node(1)
                         .lake()
                         .durableTables()

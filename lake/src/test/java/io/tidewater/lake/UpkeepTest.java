@@ -161,6 +161,7 @@ class UpkeepTest {
         cluster.awaitNoGarbage();
         cluster.close();
         cluster.launch(0);
+        cluster.publish();
         cluster.assertAllDurable();
     }
 

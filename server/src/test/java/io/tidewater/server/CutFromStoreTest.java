@@ -2,8 +2,6 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.standin.Faults;
-import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,12 +13,16 @@ class CutFromStoreTest {
     @Test
     void nodesThatAloneCannotReachTheStoreGiveUpTheirPartitionsAndCommitting(@TempDir Path directory)
             throws IOException {
-        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of());
-                StoreServer unreachable = StoreServer.start(
-                        StoreServer.Options.onLoopback(directory.resolve("other"), 0, "access", "secret"))) {
-            unreachable.setFaults(Faults.parse("{\"down\": true}"));
-            cluster.stop(0);
-            cluster.start(0, Map.of("store.url", unreachable.url()));
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of())) {
+            Map<String, String> ownRoute;
+            try (Relay relay = new Relay(cluster.storeUrl())) {
+                ownRoute = Map.of("store.url", relay.url());
+                cluster.stop(0);
+                cluster.start(0, ownRoute);
+                cluster.awaitServing(0);
+                cluster.stop(0);
+            }
+            cluster.start(0, ownRoute);
             cluster.awaitServing(0);
             InProcessCluster.eventually(() -> count(cluster, "system.nodes WHERE caught_up AND state = 'up'") == 3);
 

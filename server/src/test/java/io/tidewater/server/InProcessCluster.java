@@ -119,6 +119,10 @@ final class InProcessCluster implements AutoCloseable {
         eventually(() -> send(request(node, "/health")).status() == 200);
     }
 
+    String storeUrl() {
+        return store.url();
+    }
+
     void setStoreFaults(String json) {
         store.setFaults(Faults.parse(json));
     }

@@ -10,6 +10,7 @@ import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Identity;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.Batches;
 import io.tidewater.log.sim.Calm;
@@ -274,7 +275,8 @@ final class LinkedController implements ControlPlane, SimulatedController.Surrou
         }
         boolean informed = !run.link.mustRegister() && scheduler.now() - run.syncedAtMillis < FORGOTTEN_MILLIS;
         if (!informed && !run.node.isPaused()) {
-            ControlProtocol.Registration registration = new ControlProtocol.Registration(run.member, 0);
+            ControlProtocol.Registration registration =
+                    new ControlProtocol.Registration(run.member, 0, Identity.UNKNOWN);
             carry(run.node, () -> controller.handle(leader -> leader.register(registration)));
         }
         scheduler.after(informed ? 500 : 50, () -> keepRegistered(run));

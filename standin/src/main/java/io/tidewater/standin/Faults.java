@@ -20,6 +20,7 @@ import java.util.random.RandomGenerator;
  * @param down whether every connection is dropped, also in the middle of a body
  * @param loseReply the fraction of requests that are applied, and then have their connection dropped
  * @param applyLate the fraction of requests that have their connection dropped, and are applied up to 3 s later
+ * @param ignoreConditions whether writes are applied whatever their If-Match and If-None-Match say
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record Faults(
@@ -30,8 +31,9 @@ public record Faults(
         @JsonProperty("bytes_per_second") long bytesPerSecond,
         @JsonProperty("down") boolean down,
         @JsonProperty("lose_reply") double loseReply,
-        @JsonProperty("apply_late") double applyLate) {
-    public static final Faults NONE = new Faults(0, 0, 0, 0, 0, false, 0, 0);
+        @JsonProperty("apply_late") double applyLate,
+        @JsonProperty("ignore_conditions") boolean ignoreConditions) {
+    public static final Faults NONE = new Faults(0, 0, 0, 0, 0, false, 0, 0, false);
 
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final double STANDARD_NORMAL_P99 = 2.3263;

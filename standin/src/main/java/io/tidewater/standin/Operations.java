@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,8 +29,10 @@ final class Operations {
     private final String bucketName;
     private final Bucket bucket;
     private final Uploads uploads;
+    private final Supplier<Faults> faults;
 
-    Operations(String bucketName, Bucket bucket) {
+    Operations(String bucketName, Bucket bucket, Supplier<Faults> faults) {
+        this.faults = faults;
         this.bucketName = bucketName;
         this.bucket = bucket;
         this.uploads = new Uploads(bucket);
@@ -80,7 +83,7 @@ final class Operations {
             case "PUT" -> {
                 Staged staged = bucket.stage(key, null, payload::transferTo);
                 yield Action.owning(staged, () -> {
-                    bucket.publish(staged, Condition.of(request));
+                    bucket.publish(staged, conditionOf(request));
                     return Reply.empty(200).with("ETag", staged.object().etag());
                 });
             }
@@ -109,7 +112,7 @@ final class Operations {
                         "CompleteMultipartUploadResult",
                         key,
                         "ETag",
-                        uploads.complete(uploadId, key, parts, Condition.of(request)));
+                        uploads.complete(uploadId, key, parts, conditionOf(request)));
             }
             case "DELETE uploadId" ->
                 () -> {
@@ -118,6 +121,10 @@ final class Operations {
                 };
             default -> throw S3Error.notImplemented(call + " on an object");
         };
+    }
+
+    private Condition conditionOf(Request request) {
+        return faults.get().ignoreConditions() ? new Condition(null, null) : Condition.of(request);
     }
 
     private Reply uploadReply(String root, String key, String name, String value) {

@@ -61,7 +61,8 @@ public final class StoreServer implements AutoCloseable {
             throw new IOException("Cannot listen on %s: %s".formatted(options.address(), e.getMessage()), e);
         }
         server.setExecutor(executor);
-        server.createContext("/", new S3Handler(options, new Operations(options.bucket(), bucket), link, executor));
+        server.createContext(
+                "/", new S3Handler(options, new Operations(options.bucket(), bucket, link::faults), link, executor));
         server.createContext("/_faults", new FaultsHandler(link, options));
         server.start();
     }

@@ -4,6 +4,8 @@ import io.tidewater.control.plan.Planner;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Identity;
+import io.tidewater.control.state.Ledger;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
@@ -40,6 +42,11 @@ final class Admissions {
         logsDiscarded = true;
     }
 
+    /** The operator's word was for the incarnation that has now started, and allows no further one. */
+    void founded() {
+        logsDiscarded = false;
+    }
+
     boolean areLogsDiscarded() {
         return logsDiscarded;
     }
@@ -47,12 +54,9 @@ final class Admissions {
     /** What keeps this node out of a running cluster, if anything. */
     static @Nullable String obstacle(ControlProtocol.Registration registration, ControlState state, Roster roster) {
         Member applicant = registration.member();
-        long logIncarnation = registration.logIncarnation();
-        if (logIncarnation != 0
-                && logIncarnation != state.incarnation()
-                && !state.ledger().logsDiscarded()) {
-            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d"
-                    .formatted(applicant.id(), logIncarnation, state.incarnation());
+        String misfit = misfit(registration, state.incarnation(), state.ledger());
+        if (misfit != null) {
+            return misfit;
         }
         Member known = state.members().get(applicant.id());
         if (known != null && !known.nativeAddress().equals(applicant.nativeAddress()) && !roster.isDown(known.id())) {
@@ -61,10 +65,33 @@ final class Admissions {
         return null;
     }
 
-    /** What keeps a new incarnation from starting from this record, if anything. */
+    /** Why this node does not belong in that incarnation of that cluster, if it does not. */
+    private static @Nullable String misfit(ControlProtocol.Registration registration, long incarnation, Ledger ledger) {
+        String nodeId = registration.member().id();
+        Identity identity = registration.identity();
+        if (identity.isOfAnotherCluster(ledger)) {
+            return "an operator to empty the folder of node %s, which belongs to cluster %016x while this is %016x"
+                    .formatted(nodeId, identity.clusterId(), ledger.clusterId());
+        }
+        if (identity.incarnation() > incarnation) {
+            return "a controller of incarnation %d, which has replaced this one of incarnation %d"
+                    .formatted(identity.incarnation(), incarnation);
+        }
+        long logIncarnation = registration.logIncarnation();
+        if (logIncarnation != 0 && logIncarnation != incarnation && !ledger.logsDiscarded()) {
+            return "an operator to discard the logs on node %s, which are of incarnation %d while the cluster is at %d"
+                    .formatted(nodeId, logIncarnation, incarnation);
+        }
+        return null;
+    }
+
+    /** What keeps a new incarnation from starting from this record, if anything. An operator can overrule the objection. */
     @Nullable
-    String obstacleToFounding(ClusterRecord record, long ledForMillis, long nowMillis) {
+    String obstacleToFounding(ClusterRecord record, @Nullable String objection, long ledForMillis, long nowMillis) {
         applicants.values().removeIf(applicant -> nowMillis - applicant.heardAtMillis() > FORGET_AFTER_MILLIS);
+        if (objection != null && !logsDiscarded) {
+            return objection;
+        }
         List<String> withLogs = registrations()
                 .filter(registration -> registration.logIncarnation() != 0)
                 .map(registration -> registration.member().id())
@@ -103,12 +130,10 @@ final class Admissions {
                 .orElse(0);
     }
 
-    /** Makes members of the applicants whose logs allow it. */
+    /** Makes members of the applicants that belong here. */
     void admitInto(Draft draft, long incarnation, Roster roster) {
         registrations()
-                .filter(registration -> registration.logIncarnation() == 0
-                        || registration.logIncarnation() == incarnation
-                        || draft.ledger().logsDiscarded())
+                .filter(registration -> misfit(registration, incarnation, draft.ledger()) == null)
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {
                     Member known = draft.members().get(member.id());

@@ -66,7 +66,7 @@ public final class Controller {
 
     private @Nullable Adoption adoption;
     private @Nullable Proposal inFlight;
-    private int storedCeiling;
+    private ClusterRecord stored = ClusterRecord.NONE;
 
     private long nowMillis;
     private long tickedAtMillis = Contact.NEVER;
@@ -155,9 +155,10 @@ public final class Controller {
     }
 
     /** Stops serving. It returns the incarnation to start from this record, or 0 while the nodes do not allow that. */
-    public long prepareFounding(ClusterRecord record) {
-        String obstacle = admissions.obstacleToFounding(record, nowMillis - startedAtMillis, nowMillis);
-        waitingFor = Objects.requireNonNullElse(obstacle, "the object store to take the new incarnation");
+    public long prepareFounding(ClusterRecord record, @Nullable String objection) {
+        String obstacle = admissions.obstacleToFounding(record, objection, nowMillis - startedAtMillis, nowMillis);
+        waitingFor = Objects.requireNonNullElse(
+                obstacle, "the object store to take the new incarnation, and the old one's leases to run out");
         return obstacle != null ? 0 : Math.max(record.incarnation(), admissions.highestLogIncarnation()) + 1;
     }
 
@@ -169,8 +170,9 @@ public final class Controller {
         return adoption.done();
     }
 
-    public void ceilingStored(int epochCeiling) {
-        storedCeiling = epochCeiling;
+    /** The store has this record's epoch ceiling and ID. */
+    public void recordStored(ClusterRecord record) {
+        stored = record;
         planWanted = true;
     }
 
@@ -184,7 +186,10 @@ public final class Controller {
         Proposal proposal = Objects.requireNonNull(inFlight);
         inFlight = null;
         if (proposal.change().version() != state.version()) {
-            waitingFor = proposal.adopting() ? null : waitingFor;
+            if (proposal.adopting()) {
+                waitingFor = null;
+                admissions.founded();
+            }
             unbalanced = true;
         }
         state = roster.committed(proposal.change(), proposal.bytes());
@@ -268,8 +273,11 @@ public final class Controller {
     }
 
     private boolean decide(Draft draft, Planner planner) {
-        if (storedCeiling > draft.ledger().epochCeiling()) {
-            draft.setLedger(draft.ledger().withEpochCeiling(storedCeiling));
+        if (stored.epochCeiling() > draft.ledger().epochCeiling()) {
+            draft.setLedger(draft.ledger().withEpochCeiling(stored.epochCeiling()));
+        }
+        if (draft.ledger().clusterId() == 0) {
+            draft.setLedger(draft.ledger().withClusterId(stored.clusterId()));
         }
         admissions.admitInto(draft, state.incarnation(), roster);
         roster.updateMembers(draft);
@@ -305,6 +313,7 @@ public final class Controller {
     private void adopt(Adoption next, Draft draft, Planner planner) {
         ClusterRecord record = next.record();
         draft.leap(record.incarnation(), record.version(), next.epochFloor(), record.epochCeiling());
+        draft.setLedger(draft.ledger().withClusterId(record.clusterId()));
         if (admissions.areLogsDiscarded()) {
             draft.setLedger(draft.ledger().withLogsDiscarded());
         }

@@ -10,6 +10,7 @@ import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Feed;
+import io.tidewater.control.state.Identity;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -117,13 +118,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                 voterIds.contains(self.id()) ? 50 : ThreadLocalRandom.current().nextLong(200, 600);
     }
 
-    public void start(CompletableFuture<Void> mayRegister) {
+    public void start(CompletableFuture<Identity> mayRegister) {
         peers.serve(ControlProtocol.SYNC, this::sync);
         peers.serve(
                 ControlProtocol.NEWS,
                 (version, _) ->
                         CompletableFuture.supplyAsync(() -> new ControlProtocol.News(feed.since(version)), applier));
-        mayRegister.thenRunAsync(this::register, applier);
+        mayRegister.thenAcceptAsync(this::register, applier);
         renewer.start();
     }
 
@@ -146,11 +147,15 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                         + (trouble == null ? "" : " (%s)".formatted(trouble));
     }
 
-    /** This node serves no client from now on. */
-    public void endLease() {
+    @Override
+    public void noteIncarnation(long incarnation) {
         synchronized (link) {
-            lease.end();
+            lease.noteIncarnation(incarnation);
         }
+    }
+
+    public long clusterId() {
+        return published.ledger().clusterId();
     }
 
     public Map<String, String> credentials() {
@@ -401,13 +406,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    private void register() {
+    private void register(Identity identity) {
         CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
         try {
             if (waitingFor() != null) {
                 attempt = voters.ask(
                                 ControlProtocol.REGISTER,
-                                new ControlProtocol.Registration(self, logIncarnation.getAsLong()),
+                                new ControlProtocol.Registration(self, logIncarnation.getAsLong(), identity),
                                 FORGOTTEN_MILLIS)
                         .thenAccept(answer -> waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor));
             }
@@ -415,7 +420,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             waitingFor = "this node to be able to read its logs: " + e.getMessage();
         }
         long pauseMillis = waitingFor() == null ? Math.max(500, registerEveryMillis) : registerEveryMillis;
-        attempt.thenRun(() -> applier.schedule(this::register, pauseMillis, TimeUnit.MILLISECONDS));
+        attempt.thenRun(() -> applier.schedule(() -> register(identity), pauseMillis, TimeUnit.MILLISECONDS));
     }
 
     private boolean await(BooleanSupplier condition, Deadline deadline) {

@@ -12,7 +12,7 @@ public final class Lease {
 
     private volatile long untilMillis = NEVER;
     private long incarnation;
-    private boolean ended;
+    private long latestIncarnation;
 
     /** A grant for a state that this node does not have yet. */
     private @Nullable Grant early;
@@ -23,7 +23,7 @@ public final class Lease {
 
     /** Whether the usual renewals have failed to come. */
     public boolean isShort(long nowMillis) {
-        return !ended && !isHeld(nowMillis + DefinitionsLease.MILLIS - Timing.LEASE_OVERDUE_MILLIS);
+        return !isReplaced() && !isHeld(nowMillis + DefinitionsLease.MILLIS - Timing.LEASE_OVERDUE_MILLIS);
     }
 
     /** Takes a grant from the controller or the store. It counts once the node serves a state that is as new. */
@@ -38,15 +38,24 @@ public final class Lease {
             incarnation = served.incarnation();
             untilMillis = NEVER;
         }
-        if (!ended && early != null && early.incarnation() == incarnation && early.version() <= served.version()) {
+        if (!isReplaced()
+                && early != null
+                && early.incarnation() == incarnation
+                && early.version() <= served.version()) {
             untilMillis = Math.max(untilMillis, early.askedAtMillis() + DefinitionsLease.MILLIS);
             early = null;
         }
     }
 
-    /** No grant counts from now on. */
-    void end() {
-        ended = true;
-        untilMillis = NEVER;
+    /** The store has shown this incarnation, so no grant of an earlier one counts. */
+    void noteIncarnation(long shown) {
+        latestIncarnation = Math.max(latestIncarnation, shown);
+        if (isReplaced()) {
+            untilMillis = NEVER;
+        }
+    }
+
+    boolean isReplaced() {
+        return incarnation < latestIncarnation;
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.control.protocol;
 
 import io.tidewater.control.state.Command;
+import io.tidewater.control.state.Identity;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -33,7 +34,7 @@ public final class ControlProtocol {
     public static final Method<Long, News> NEWS = Method.of(104, "news", Method.Lane.CONTROL, Long.class, News.class);
 
     /** {@code logIncarnation} is that of the partition logs on the node's disk, or 0 if it has none. */
-    public record Registration(Member member, long logIncarnation) {}
+    public record Registration(Member member, long logIncarnation, Identity identity) {}
 
     public record Request(long id, Command command) {}
 

@@ -2,9 +2,6 @@ package io.tidewater.control.raft;
 
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.ControlState;
-import io.tidewater.core.Checksums;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +14,6 @@ import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -27,7 +23,6 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 
@@ -79,7 +74,7 @@ final class Machine extends BaseStateMachine {
                             super.initialize(server, groupId, raftStorage);
                             storage.init(raftStorage);
                             if (Files.exists(incarnationFile)) {
-                                incarnation = ByteBuffer.wrap(readChecked(incarnationFile))
+                                incarnation = ByteBuffer.wrap(CheckedFile.read(incarnationFile))
                                         .getLong();
                             }
                             loadSnapshot();
@@ -124,7 +119,7 @@ final class Machine extends BaseStateMachine {
     public long takeSnapshot() throws IOException {
         TermIndex last = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-        writeChecked(file.toPath(), Change.whole(state).encode());
+        CheckedFile.write(file.toPath(), Change.whole(state).encode());
         FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
         return last.getIndex();
@@ -144,7 +139,7 @@ final class Machine extends BaseStateMachine {
         SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
         if (snapshot != null) {
 
-            Change whole = Change.decode(readChecked(snapshot.getFile().getPath()));
+            Change whole = Change.decode(CheckedFile.read(snapshot.getFile().getPath()));
             advance(whole.applyTo(ControlState.EMPTY), snapshot.getIndex());
             setLastAppliedTermIndex(snapshot.getTermIndex());
         }
@@ -165,7 +160,7 @@ final class Machine extends BaseStateMachine {
     private void advance(ControlState next, long index) {
         if (next.incarnation() > incarnation) {
             try {
-                writeChecked(
+                CheckedFile.write(
                         incarnationFile,
                         ByteBuffer.allocate(Long.BYTES)
                                 .putLong(next.incarnation())
@@ -177,23 +172,5 @@ final class Machine extends BaseStateMachine {
         }
         state = next;
         lastChangeIndex = index;
-    }
-
-    private static void writeChecked(Path file, byte[] content) throws IOException {
-        try (DataOutputStream out = new DataOutputStream(new AtomicFileOutputStream(file.toFile()))) {
-            out.writeInt(Checksums.crc32c(content));
-            out.write(content);
-        }
-    }
-
-    private static byte[] readChecked(Path file) throws IOException {
-        try (DataInputStream in = new DataInputStream(Files.newInputStream(file))) {
-            int expected = in.readInt();
-            byte[] content = in.readAllBytes();
-            if (Checksums.crc32c(content) != expected) {
-                throw new ChecksumException("The checksum of %s does not match".formatted(file), 0);
-            }
-            return content;
-        }
     }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's own bookkeeping. It is small, so a change carries it whole.
  *
+ * @param clusterId as the store's record has it, or 0 until a state of release 0.2.0 has been given one
  * @param epochCeiling no epoch above this is issued, and the store holds a ceiling at least as high
  * @param logsDiscarded whether an operator has given up the logs of other incarnations
  * @param pending the one edit on its way to the store. Whoever leads next finishes it
@@ -16,24 +17,29 @@ import org.jspecify.annotations.Nullable;
  * @param unsettledVersion that of the oldest change to a meaning that a node may not know and still hold a lease, or 0
  */
 public record Ledger(
+        long clusterId,
         int epochCeiling,
         boolean logsDiscarded,
         List<String> draining,
         @Nullable Pending pending,
         List<Long> finished,
         long unsettledVersion) {
-    public static final Ledger EMPTY = new Ledger(0, false, List.of(), null, List.of(), 0);
+    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0);
 
     private static final int MAX_FINISHED = 128;
 
     public record Pending(long requestId, Command.Edit edit) {}
 
+    public Ledger withClusterId(long value) {
+        return new Ledger(value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion);
+    }
+
     public Ledger withEpochCeiling(int value) {
-        return new Ledger(value, logsDiscarded, draining, pending, finished, unsettledVersion);
+        return new Ledger(clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion);
     }
 
     public Ledger withLogsDiscarded() {
-        return new Ledger(epochCeiling, true, draining, pending, finished, unsettledVersion);
+        return new Ledger(clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -43,15 +49,16 @@ public record Ledger(
         } else {
             next.remove(nodeId);
         }
-        return new Ledger(epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion);
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion);
     }
 
     public Ledger withPending(@Nullable Pending value) {
-        return new Ledger(epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion);
     }
 
     public Ledger withUnsettledVersion(long value) {
-        return new Ledger(epochCeiling, logsDiscarded, draining, pending, finished, value);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -62,6 +69,6 @@ public record Ledger(
     public Ledger withFinished(long requestId) {
         List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
         next.add(requestId);
-        return new Ledger(epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion);
     }
 }

@@ -6,7 +6,9 @@ import io.tidewater.control.state.Ledger;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * What the store keeps of the controller's state. It includes the pending edit, as if that had finished.
@@ -15,6 +17,9 @@ import java.util.TreeMap;
  * @param epochCeiling no epoch above this has been issued
  * @param droppedTables tables whose objects may still have to be deleted
  * @param ingestNodes the nodes that may hold logs
+ * @param clusterId random, and the same in every incarnation. It is 0 in a record of release 0.2.0
+ * @param voters by ID, the native addresses of the voters that keep this record
+ * @param claim if not 0, nodes with empty disks mean to restore the cluster, unless it shows that it lives by erasing this
  */
 public record ClusterRecord(
         int formatVersion,
@@ -24,12 +29,15 @@ public record ClusterRecord(
         List<TableDefinition> tables,
         List<Long> droppedTables,
         Map<String, String> credentials,
-        List<String> ingestNodes) {
+        List<String> ingestNodes,
+        long clusterId,
+        Map<String, String> voters,
+        long claim) {
     public static final int FORMAT_VERSION = 1;
 
     /** Stands for a store that has said definitely that it has no record. */
     public static final ClusterRecord NONE =
-            new ClusterRecord(FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of());
+            new ClusterRecord(FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of(), 0, Map.of(), 0);
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -37,6 +45,11 @@ public record ClusterRecord(
     /** More changes than a cluster can make between two records, so a version is never used twice. */
     private static final long VERSION_LEAP = 1L << 40;
 
+    public ClusterRecord {
+        voters = Objects.requireNonNullElse(voters, Map.of());
+    }
+
+    /** It names no voters. */
     public static ClusterRecord of(ControlState state) {
         Map<Long, TableDefinition> tables = new TreeMap<>();
         state.tables().forEach((id, table) -> tables.put(id, table.definition()));
@@ -62,42 +75,73 @@ public record ClusterRecord(
                 List.copyOf(tables.values()),
                 dropped,
                 credentials,
-                state.ring().stream().sorted().toList());
+                state.ring().stream().sorted().toList(),
+                state.ledger().clusterId(),
+                Map.of(),
+                0);
     }
 
     /** The same content, numbered above every version and epoch that can be in use. */
     public ClusterRecord leap(long newIncarnation) {
-        return new ClusterRecord(
-                        formatVersion,
-                        newIncarnation,
-                        version,
-                        epochCeiling,
-                        tables,
-                        droppedTables,
-                        credentials,
-                        ingestNodes)
-                .renumber(
-                        newIncarnation == 1 && version == 0 ? 1 : version + VERSION_LEAP,
-                        Math.addExact(epochCeiling, EPOCH_HEADROOM));
+        return with(
+                newIncarnation,
+                newIncarnation == 1 && version == 0 ? 1 : version + VERSION_LEAP,
+                Math.addExact(epochCeiling, EPOCH_HEADROOM),
+                clusterId,
+                voters,
+                0);
     }
 
     public ClusterRecord renumber(long newVersion, int newEpochCeiling) {
+        return with(incarnation, newVersion, newEpochCeiling, clusterId, voters, claim);
+    }
+
+    public ClusterRecord ownedBy(long newClusterId, Map<String, String> newVoters) {
+        return with(incarnation, version, epochCeiling, newClusterId, newVoters, 0);
+    }
+
+    ClusterRecord withClaim(long nonce) {
+        return with(incarnation, version, epochCeiling, clusterId, voters, nonce);
+    }
+
+    /** Whether this record holds all that the other does, so that writing the other would add nothing. */
+    public boolean covers(ClusterRecord other) {
+        return equals(ownedBy(other.clusterId, other.voters))
+                && epochCeiling >= other.epochCeiling
+                && (version >= other.version
+                        || renumber(other.version, other.epochCeiling).equals(other));
+    }
+
+    /** A cluster of release 0.2.0 has no ID yet, so its tables identify it. */
+    boolean isOfAnotherCluster(ControlState state) {
+        if (clusterId != 0 && state.ledger().clusterId() != 0) {
+            return clusterId != state.ledger().clusterId();
+        }
+        return !state.tables().isEmpty()
+                && !tables.isEmpty()
+                && Stream.concat(tables.stream().map(TableDefinition::id), droppedTables.stream())
+                        .noneMatch(state.tables()::containsKey);
+    }
+
+    private ClusterRecord with(
+            long newIncarnation,
+            long newVersion,
+            int newEpochCeiling,
+            long newClusterId,
+            Map<String, String> newVoters,
+            long newClaim) {
         return new ClusterRecord(
                 formatVersion,
-                incarnation,
+                newIncarnation,
                 newVersion,
                 newEpochCeiling,
                 tables,
                 droppedTables,
                 credentials,
-                ingestNodes);
-    }
-
-    /** Whether this record holds all that the other does, so that writing the other would add nothing. */
-    public boolean covers(ClusterRecord other) {
-        return epochCeiling >= other.epochCeiling
-                && (version >= other.version
-                        || renumber(other.version, other.epochCeiling).equals(other));
+                ingestNodes,
+                newClusterId,
+                newVoters,
+                newClaim);
     }
 
     @Override

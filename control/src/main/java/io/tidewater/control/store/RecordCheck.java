@@ -26,6 +26,7 @@ public final class RecordCheck implements Predicate<ControlState> {
     /** The state's pending edit does not count: once the record has it, it may have taken effect elsewhere. */
     public static boolean matches(ClusterRecord record, ControlState state) {
         return record.incarnation() == state.incarnation()
+                && !record.isOfAnotherCluster(state)
                 && record.credentials().equals(state.credentials())
                 && Set.copyOf(record.tables())
                         .equals(state.tables().values().stream()

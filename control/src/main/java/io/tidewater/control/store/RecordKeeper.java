@@ -4,12 +4,17 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordKeeper {
     private static final long DEFINE_MILLIS = 30_000;
+    private static final long LOOK_MILLIS = 5_000;
     private static final int PARALLEL_TABLES = 16;
 
     /** The leader, as its keeper sees it. Calls block, and throw once the leadership has ended. */
@@ -31,53 +37,115 @@ public final class RecordKeeper {
         /** Whether its log may lack committed entries, since a majority of the voters lost their disks. */
         boolean isInDoubt();
 
-        /** Stops serving, waits until the nodes allow a new incarnation, and returns its number. */
-        long prepareFounding(ClusterRecord stored);
+        /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
+        long prepareFounding(ClusterRecord stored, @Nullable String objection);
 
         /** Goes on from this record, with epochs above {@code epochFloor}. */
         void adopt(ClusterRecord record, int epochFloor, boolean newerThanState);
 
-        void ceilingStored(int epochCeiling);
+        /** The store has this record's epoch ceiling and ID. */
+        void recordStored(ClusterRecord record);
 
         /** The pending edit is in the store, or, with a refusal, never can be. */
         void editStored(long requestId, @Nullable Problem refusal);
     }
 
+    /**
+     * All of it follows from the length of a node's lease.
+     *
+     * @param leaseMillis the longest that a node can go on serving after a renewal, drift included
+     */
+    public record Times(long leaseMillis) {
+        /** How often a leader reads the record. */
+        long checkMillis() {
+            return leaseMillis / 6;
+        }
+
+        /** How long a claim stands unanswered before a restore goes ahead. It allows for an election. */
+        long claimMillis() {
+            return 3 * checkMillis();
+        }
+
+        /** A replaced controller renews leases until its next check. */
+        long outlastMillis() {
+            return checkMillis() + leaseMillis;
+        }
+    }
+
+    /** @param voters by ID, their native addresses */
+    public record Surroundings(
+            ObjectStore store,
+            Supplier<DurableTables> tables,
+            Leader leader,
+            Map<String, String> voters,
+            Times times,
+            LongSupplier clockMillis,
+            RandomGenerator random) {}
+
+    private final Surroundings around;
     private final RecordStore records;
     private final Supplier<DurableTables> tables;
     private final Leader leader;
+    private final long nonce;
+
     /** The record as last seen, once it is known to belong to the leader's state. */
     private RecordStore.@Nullable Stored stored;
 
+    private long checkAtMillis;
+    private @Nullable Founding founding;
+    private boolean contested;
     private Ledger.@Nullable Pending reported;
 
-    public RecordKeeper(ObjectStore store, Supplier<DurableTables> tables, Leader leader) {
-        this.records = new RecordStore(store);
-        this.tables = tables;
-        this.leader = leader;
+    public RecordKeeper(Surroundings around) {
+        this.around = around;
+        this.records = new RecordStore(around.store());
+        this.tables = around.tables();
+        this.leader = around.leader();
+        this.nonce = around.random().nextLong(1, Long.MAX_VALUE);
     }
 
-    /** Returns whether the store is level with the leader's state. After a failure, call it again. */
-    public boolean step() {
-        RecordStore.Stored current = stored;
-        if (current == null) {
-            reconcile();
-            return false;
+    /** Returns how long the next step can wait, unless the leader's state changes. After a failure, call it again. */
+    public long step() {
+        if (founding != null) {
+            return found(founding);
         }
+        RecordStore.Stored current = stored;
+        long nowMillis = around.clockMillis().getAsLong();
+        if (current == null || nowMillis >= checkAtMillis) {
+            RecordStore.Stored read = records.read();
+            checkAtMillis = nowMillis + around.times().checkMillis();
+            if (!read.equals(current)) {
+                stored = null;
+                reconcile(read);
+                return 0;
+            }
+        }
+        return keepLevel(Objects.requireNonNull(current))
+                ? Math.max(0, checkAtMillis - around.clockMillis().getAsLong())
+                : 0;
+    }
+
+    static String needsOperator(String reason) {
+        return "an operator, since %s. Check store.bucket and store.prefix, or replace that cluster with discard-logs"
+                .formatted(reason);
+    }
+
+    /** Returns whether the store is level with the leader's state. Writing the record erases a claim. */
+    private boolean keepLevel(RecordStore.Stored current) {
         ControlState state = leader.state();
-        ClusterRecord wanted = ClusterRecord.of(state);
         ClusterRecord held = current.record();
+        ClusterRecord wanted = ownedAs(ClusterRecord.of(state), held, state);
         if (!held.covers(wanted)) {
             stored = null;
-            RecordStore.Stored after = records.replace(
-                    current, wanted.renumber(wanted.version(), Math.max(wanted.epochCeiling(), held.epochCeiling())));
-            if (after.record().version() <= wanted.version()) {
-                stored = after;
-            }
+            ClusterRecord next =
+                    wanted.renumber(wanted.version(), Math.max(wanted.epochCeiling(), held.epochCeiling()));
+            RecordStore.Stored after = records.replace(current, next);
+            stored = after.record().equals(next) ? after : null;
             return false;
         }
-        if (held.epochCeiling() > state.ledger().epochCeiling()) {
-            leader.ceilingStored(held.epochCeiling());
+        if (held.epochCeiling() > state.ledger().epochCeiling()
+                || held.clusterId() != state.ledger().clusterId()) {
+            leader.recordStored(held);
         }
         Ledger.Pending pending = state.ledger().pending();
         if (pending != null && !pending.equals(reported)) {
@@ -87,44 +155,98 @@ public final class RecordKeeper {
         return true;
     }
 
+    /** A cluster without an ID gets one here. The record takes it first, so that two leaders cannot each choose one. */
+    private ClusterRecord ownedAs(ClusterRecord next, ClusterRecord held, ControlState state) {
+        long known = held.clusterId() != 0 ? held.clusterId() : state.ledger().clusterId();
+        return next.ownedBy(known != 0 ? known : nonce, around.voters());
+    }
+
     /**
      * Compares the record with the leader's state. The record is read before leadership is proved, and replaced under
      * the ETag of that read, so a deposed leader cannot start an incarnation over its successor's.
      */
-    private void reconcile() {
-        RecordStore.Stored read = records.read();
+    private void reconcile(RecordStore.Stored read) {
         ClusterRecord record = read.record();
         ControlState state = leader.confirm();
-        if (state.incarnation() == 0 || record.incarnation() > state.incarnation()) {
-            long incarnation = leader.prepareFounding(record);
-            leap(read, record, incarnation, true);
+        if (state.incarnation() == 0) {
+            founding = new Founding(
+                    around, read, nonce, contested ? needsOperator("a live cluster is using this store") : null);
+        } else if (record.isOfAnotherCluster(state)) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s holds another cluster".formatted(around.store().address()));
+        } else if (record.incarnation() > state.incarnation()) {
+            founding = new Founding(
+                    around,
+                    read,
+                    nonce,
+                    needsOperator("these nodes of incarnation %d have been replaced by incarnation %d"
+                            .formatted(state.incarnation(), record.incarnation())));
         } else if (record.version() > state.version()) {
-            leap(read, record, state.incarnation(), true);
-        } else if (leader.isInDoubt()) {
-            int ceiling = Math.max(record.epochCeiling(), state.ledger().epochCeiling());
-            leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state.incarnation(), false);
+            leap(read, record, state, true);
         } else {
-            stored = read;
+            if (read.etag() == null) {
+                requireTablesOf(state);
+            }
+            if (leader.isInDoubt()) {
+                int ceiling = Math.max(record.epochCeiling(), state.ledger().epochCeiling());
+                leap(read, ClusterRecord.of(state).renumber(state.version(), ceiling), state, false);
+            } else {
+                stored = read;
+            }
         }
     }
 
-    private void leap(RecordStore.Stored read, ClusterRecord from, long incarnation, boolean newerThanState) {
-        ClusterRecord next = from.leap(incarnation);
-        RecordStore.Stored after = records.replace(read, next);
-        if (!after.record().equals(next)) {
-            return;
+    /** A record that has gone is written again only beside the cluster's tables. Otherwise this is the wrong store. */
+    private void requireTablesOf(ControlState state) {
+        try {
+            state.tables().keySet().stream()
+                    .findFirst()
+                    .ifPresent(id -> tables.get().loadState(id, Deadline.afterMillis(LOOK_MILLIS)));
+        } catch (TidewaterException e) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "%s shows neither this cluster's record nor its tables"
+                            .formatted(around.store().address()),
+                    e);
         }
+    }
+
+    private long found(Founding attempt) {
+        Founding.Status status = attempt.step();
+        if (status == Founding.Status.WAITING) {
+            return Founding.POLL_MILLIS;
+        }
+        contested |= status == Founding.Status.CONTESTED;
+        if (status == Founding.Status.READY) {
+            takeUp(attempt.held(), attempt.found().epochCeiling(), true);
+        }
+        founding = null;
+        return 0;
+    }
+
+    private void leap(RecordStore.Stored read, ClusterRecord from, ControlState state, boolean newerThanState) {
+        ClusterRecord next = ownedAs(from.leap(state.incarnation()), read.record(), state);
+        RecordStore.Stored after = records.replace(read, next);
+        if (after.record().equals(next)) {
+            takeUp(after, from.epochCeiling(), newerThanState);
+        }
+    }
+
+    /** Brings the tables, and then the leader, up to a record that this keeper has written. */
+    private void takeUp(RecordStore.Stored written, int epochFloor, boolean newerThanState) {
+        ClusterRecord next = written.record();
         next.droppedTables().forEach(id -> tables.get().drop(id, Deadline.afterMillis(DEFINE_MILLIS)));
         int seenByCatalog = next.tables().stream()
-                .gather(Gatherers.mapConcurrent(PARALLEL_TABLES, table -> define(table, incarnation)))
+                .gather(Gatherers.mapConcurrent(PARALLEL_TABLES, table -> define(table, next.incarnation())))
                 .reduce(0, Math::max);
         // The catalog can pass the ceiling only if the record itself was put back from an older copy.
-        if (seenByCatalog > from.epochCeiling()) {
-            records.replace(after, next.renumber(next.version(), Math.max(seenByCatalog, next.epochCeiling())));
+        if (seenByCatalog > epochFloor) {
+            records.replace(written, next.renumber(next.version(), Math.max(seenByCatalog, next.epochCeiling())));
             return;
         }
-        leader.adopt(next, from.epochCeiling(), newerThanState);
-        stored = after;
+        leader.adopt(next, epochFloor, newerThanState);
+        stored = written;
     }
 
     private @Nullable Problem applyToCatalog(Command.Edit edit, long incarnation) {

@@ -9,6 +9,7 @@ import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Identity;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordCheck;
@@ -92,7 +93,7 @@ public final class LeaseSimulation {
         leader = new Leader();
         events.run(1_000);
         leader.handle(controller -> {
-            controller.prepareFounding(ClusterRecord.NONE);
+            controller.prepareFounding(ClusterRecord.NONE, null);
             controller.adopt(record, 0, true);
         });
         events.run(5_000);
@@ -220,7 +221,8 @@ public final class LeaseSimulation {
             view = new NodeView(id, member.runId());
             events.every(Timing.STORE_POLL_MILLIS / 2, () -> {
                 if (view.mustRegister()) {
-                    leader.handle(controller -> controller.register(new ControlProtocol.Registration(member, 0)));
+                    leader.handle(controller ->
+                            controller.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN)));
                 } else if (reachesStore && view.lease().isShort(clockMillis())) {
                     askStore();
                 }

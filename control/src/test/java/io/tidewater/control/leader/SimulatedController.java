@@ -96,7 +96,7 @@ public final class SimulatedController {
 
     /** Starts the first incarnation if the nodes allow that by now, and says whether they did. */
     public boolean tryFounding() {
-        boolean allowed = controller != null && controller.prepareFounding(ClusterRecord.NONE) == 1;
+        boolean allowed = controller != null && controller.prepareFounding(ClusterRecord.NONE, null) == 1;
         if (allowed) {
             handle(leader -> leader.adopt(ClusterRecord.NONE.leap(1), 0, true));
         }

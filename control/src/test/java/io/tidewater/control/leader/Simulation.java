@@ -10,6 +10,7 @@ import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Feed;
+import io.tidewater.control.state.Identity;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Assignment;
@@ -140,7 +141,7 @@ final class Simulation {
 
     void register(Member member) {
         messages += 2;
-        toLeader(leader -> leader.register(new ControlProtocol.Registration(member, 0)));
+        toLeader(leader -> leader.register(new ControlProtocol.Registration(member, 0, Identity.UNKNOWN)));
     }
 
     void kill(String id) {

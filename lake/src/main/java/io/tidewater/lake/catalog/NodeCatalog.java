@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The versions that this node knows, of all tables. Only committed versions come here, so they form one history. */
+/** The versions that this node knows, of all tables. Only committed versions of its own incarnation come here, so they form one history. */
 public final class NodeCatalog {
     private static final long LOAD_TIMEOUT_MILLIS = 30_000;
     private static final long RETRY_MILLIS = 100;
@@ -56,15 +56,44 @@ public final class NodeCatalog {
     private final Threads threads;
     private final Planners planners;
     private final ManifestCache cache;
+    private final Incarnation incarnation;
     private final Map<Long, KnownTable> tables = new ConcurrentHashMap<>();
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
 
-    public NodeCatalog(TableStore store, FileCache files, Threads threads, long cacheBytes, Planners planners) {
+    public NodeCatalog(
+            TableStore store,
+            FileCache files,
+            Threads threads,
+            long cacheBytes,
+            Planners planners,
+            Incarnation incarnation) {
+        this(store, files, threads, new ManifestCache(store, cacheBytes), planners, incarnation);
+    }
+
+    private NodeCatalog(
+            TableStore store,
+            FileCache files,
+            Threads threads,
+            ManifestCache cache,
+            Planners planners,
+            Incarnation incarnation) {
+        this.incarnation = incarnation;
         this.planners = planners;
         this.files = files;
         this.store = store;
         this.threads = threads;
-        this.cache = new ManifestCache(store, cacheBytes);
+        this.cache = cache;
+    }
+
+    /** This catalog if it is of that incarnation, and else a new one, whose versions nothing else on this node sees. */
+    public NodeCatalog in(long wanted) {
+        return wanted == incarnation.number()
+                ? this
+                : new NodeCatalog(store, files, threads, cache, planners, Incarnation.fixed(wanted));
+    }
+
+    public Incarnation incarnation() {
+        return incarnation;
     }
 
     public TableStore store() {
@@ -128,6 +157,7 @@ public final class NodeCatalog {
         if (pointer.dropped()) {
             throw TableStore.dropped(tableId);
         }
+        incarnation.require(tableId, pointer);
         KnownVersion known = newest(tableId);
         if (known == null || known.version() < pointer.commit().version()) {
             String key = Keys.root(tableId, pointer.commit());

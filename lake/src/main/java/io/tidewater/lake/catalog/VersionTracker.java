@@ -1,6 +1,7 @@
 package io.tidewater.lake.catalog;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
 import io.tidewater.lake.format.Root;
@@ -25,7 +26,7 @@ public final class VersionTracker implements AutoCloseable {
     private static final long HOLD_MILLIS = 5_000;
     private static final long SLACK_MILLIS = 2_000;
 
-    record Watch(long tableId, long knownVersion) {}
+    record Watch(long tableId, long incarnation, long knownVersion) {}
 
     record Answer(@Nullable News news) {}
 
@@ -62,6 +63,10 @@ public final class VersionTracker implements AutoCloseable {
         return catalog.whenPast(watch.tableId(), watch.knownVersion(), HOLD_MILLIS)
                 .thenApply(_ -> {
                     KnownVersion known = catalog.newest(watch.tableId());
+                    if (watch.incarnation() != catalog.incarnation().number()) {
+                        throw new TidewaterException(
+                                ErrorCode.UNAVAILABLE, "This node is not of incarnation " + watch.incarnation());
+                    }
                     return new Answer(
                             known != null && known.version() > watch.knownVersion()
                                     ? known.newsSince(watch.knownVersion())
@@ -130,7 +135,11 @@ public final class VersionTracker implements AutoCloseable {
     private boolean ask(String nodeId, Sources from, long timeoutMillis) {
         KnownVersion known = catalog.newest(tableId);
         CompletableFuture<Answer> call = node.peers()
-                .call(nodeId, WATCH, new Watch(tableId, known == null ? 0 : known.version()), timeoutMillis);
+                .call(
+                        nodeId,
+                        WATCH,
+                        new Watch(tableId, catalog.incarnation().number(), known == null ? 0 : known.version()),
+                        timeoutMillis);
         try {
             Object first = Deadline.afterMillis(2 * timeoutMillis).await(CompletableFuture.anyOf(call, from.changed()));
             if (first instanceof Answer(News news) && news != null) {

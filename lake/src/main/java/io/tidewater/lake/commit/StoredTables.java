@@ -47,11 +47,12 @@ public final class StoredTables implements DurableTables {
         while (head != null && !head.pointer().dropped() && head.pointer().incarnation() < incarnation) {
             head = store.swap(table.id(), head, head.pointer().inIncarnation(incarnation), deadline);
         }
+        NodeCatalog versions = catalog.in(incarnation);
         if (head == null || !askCommitter(table, incarnation, deadline)) {
-            new TableWriter(table.id(), catalog, settings, incarnation, TableWriter.NO_TERM)
+            new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM)
                     .commit(table, List.of(), deadline);
         }
-        try (PinnedVersion current = catalog.pinCurrent(table.id(), deadline)) {
+        try (PinnedVersion current = versions.pinCurrent(table.id(), deadline)) {
             return Position.epoch(Arrays.stream(current.root().boundary()).max().orElse(Position.NONE));
         }
     }

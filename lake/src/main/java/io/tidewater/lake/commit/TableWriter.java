@@ -4,6 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
@@ -135,12 +136,7 @@ public final class TableWriter {
     }
 
     private void requireStanding(Pointer pointer) {
-        if (pointer.incarnation() > incarnation) {
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "Table %d has been restored into incarnation %d, so incarnation %d may not commit"
-                            .formatted(tableId, pointer.incarnation(), incarnation));
-        }
+        new Incarnation(() -> incarnation, catalog.incarnation().onReplaced()).require(tableId, pointer);
         if (term != NO_TERM && pointer.incarnation() == incarnation && pointer.term() > term) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Table %d has a newer committer".formatted(tableId));
         }

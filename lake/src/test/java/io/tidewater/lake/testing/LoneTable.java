@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.LakeSettings;
+import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.catalog.Planners;
@@ -13,6 +14,7 @@ import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
@@ -39,7 +41,7 @@ public final class LoneTable implements AutoCloseable {
 
     private final TableDefinition table;
     private final LakeSettings settings = Tables.settings();
-    private final Threads tasks = Threads.virtual("lake");
+    private final Threads threads = Threads.virtual("lake");
     private final NodeCatalog catalog;
     private final TableWriter writer;
 
@@ -53,12 +55,17 @@ public final class LoneTable implements AutoCloseable {
 
     /** The catalog of a node that has nothing cached. */
     public NodeCatalog newCatalog() {
+        return newCatalog(store, threads, Incarnation.fixed(1));
+    }
+
+    public static NodeCatalog newCatalog(ObjectStore store, Threads threads, Incarnation incarnation) {
         return new NodeCatalog(
                 new TableStore(store),
                 new FakeFiles(Path.of(""), store),
-                tasks,
-                settings.manifestCacheBytes(),
-                NO_PLANNERS);
+                threads,
+                Tables.settings().manifestCacheBytes(),
+                NO_PLANNERS,
+                incarnation);
     }
 
     public TableWriter.Result commit(Change... changes) {
@@ -94,6 +101,6 @@ public final class LoneTable implements AutoCloseable {
 
     @Override
     public void close() {
-        tasks.close();
+        threads.close();
     }
 }

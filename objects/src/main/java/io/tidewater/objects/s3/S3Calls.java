@@ -42,11 +42,13 @@ final class S3Calls implements AutoCloseable {
             Set.of("PreconditionFailed", "ConditionalRequestConflict", "NoSuchKey");
 
     private final S3Client s3;
+    private final URI endpoint;
     private final String bucket;
     private final String prefix;
 
     /** Everything is given outright, so the SDK reads no profile and asks no metadata service. */
     S3Calls(URI endpoint, Settings settings) {
+        this.endpoint = endpoint;
         bucket = settings.get(StoreSettings.BUCKET);
         prefix = settings.get(StoreSettings.PREFIX);
         s3 = S3Client.builder()
@@ -79,6 +81,10 @@ final class S3Calls implements AutoCloseable {
 
     String locationOf(String key) {
         return "s3://" + bucket + "/" + prefix + key;
+    }
+
+    String address() {
+        return locationOf("") + " at " + endpoint;
     }
 
     void probe() {

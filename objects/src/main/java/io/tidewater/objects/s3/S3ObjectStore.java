@@ -97,6 +97,11 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
     }
 
     @Override
+    public String address() {
+        return calls.address();
+    }
+
+    @Override
     public boolean isKnownDown() {
         return policy.isKnownDown();
     }

@@ -80,6 +80,11 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
+    public String address() {
+        return shards.stream().map(ObjectStore::address).collect(Collectors.joining(", "));
+    }
+
+    @Override
     public boolean isKnownDown() {
         return shards.stream().anyMatch(ObjectStore::isKnownDown);
     }

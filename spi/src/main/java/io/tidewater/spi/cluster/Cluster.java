@@ -50,6 +50,9 @@ public interface Cluster {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** The store has shown this incarnation, so this node serves no client on an earlier one. */
+    default void noteIncarnation(long incarnation) {}
+
     /** A state with every change made before this call. It needs the controller's quorum. */
     CompletableFuture<ClusterState> refresh(Deadline deadline);
 

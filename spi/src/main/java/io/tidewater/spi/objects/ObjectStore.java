@@ -56,6 +56,11 @@ public interface ObjectStore {
     /** The {@code s3://} location of a key, for Iceberg's metadata. */
     String locationOf(String key);
 
+    /** The endpoint, bucket and prefix, as the settings give them. */
+    default String address() {
+        return locationOf("");
+    }
+
     /** Whether recent requests have all failed. It clears by itself when the store is back. */
     boolean isKnownDown();
 }

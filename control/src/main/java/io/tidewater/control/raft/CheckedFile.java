@@ -1,0 +1,34 @@
+package io.tidewater.control.raft;
+
+import io.tidewater.core.Checksums;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.util.AtomicFileOutputStream;
+
+/** A file that is replaced whole: a big-endian CRC32C, and then the content. */
+public final class CheckedFile {
+    private CheckedFile() {}
+
+    public static void write(Path file, byte[] content) throws IOException {
+        try (DataOutputStream out = new DataOutputStream(new AtomicFileOutputStream(file.toFile()))) {
+            out.writeInt(Checksums.crc32c(content));
+            out.write(content);
+        }
+    }
+
+    /** Fails with a {@link ChecksumException} if the file is damaged, and also if it holds no content. */
+    public static byte[] read(Path file) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        byte[] content = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
+        if (content.length == 0
+                || Checksums.crc32c(content) != ByteBuffer.wrap(bytes).getInt()) {
+            throw new ChecksumException("The checksum of %s does not match".formatted(file), 0);
+        }
+        return content;
+    }
+}

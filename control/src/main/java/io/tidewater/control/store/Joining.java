@@ -1,0 +1,125 @@
+package io.tidewater.control.store;
+
+import io.tidewater.control.state.Identity;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.objects.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node from voting and registering until its folder, its store and the other nodes are known to belong together.
+ * A node that has joined before with the same store needs no new proof, so an outage does not block its restart.
+ */
+public final class Joining implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Joining.class);
+
+    /** How long a node that has a proof waits to hear whether its cluster has been replaced. */
+    private static final long GLANCE_MILLIS = 2_000;
+
+    private static final long READ_MILLIS = 5_000;
+    private static final long FIRST_PAUSE_MILLIS = 20;
+    private static final long MAX_PAUSE_MILLIS = 500;
+    /** A wrong store stays wrong until someone acts, and each attempt costs requests. */
+    private static final long MAX_REFUSED_PAUSE_MILLIS = 30_000;
+
+    private final ObjectStore store;
+    private final StoreProof proof;
+    private final MembershipFile file;
+    private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
+    private final CompletableFuture<Identity> proved = new CompletableFuture<>();
+
+    private volatile String trouble = "the store has not answered yet";
+    private volatile MembershipFile.Content kept;
+
+    public Joining(NodeContext context, ObjectStore store, List<String> voters) {
+        this.store = store;
+        this.proof = new StoreProof(store, context.peers(), voters);
+        this.file = new MembershipFile(context.directory());
+        this.kept = file.read();
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** Completes once the node may vote and register. */
+    public CompletableFuture<Identity> proved() {
+        return proved;
+    }
+
+    /** Null once the node may go on. */
+    public @Nullable String waitingFor() {
+        return proved.isDone() ? null : "proof that this node has the cluster's object store (%s)".formatted(trouble);
+    }
+
+    /** Keeps the proof, now that this cluster has let the node in. One thread calls it. */
+    public void joined(long clusterId) {
+        MembershipFile.Content content = new MembershipFile.Content(clusterId, store.address());
+        if (!content.equals(kept)) {
+            file.write(content);
+            kept = content;
+        }
+    }
+
+    @Override
+    public void close() {
+        proved.cancel(false);
+        thread.interrupt();
+    }
+
+    private void run() {
+        long pauseMillis = FIRST_PAUSE_MILLIS;
+        while (!proved.isDone()) {
+            try {
+                proved.complete(prove());
+            } catch (RuntimeException e) {
+                TidewaterException failure = TidewaterException.from(e);
+                boolean refused = !failure.code().isTransient();
+                String reason = failure.problem().message();
+                if (refused && !reason.equals(trouble)) {
+                    LOG.error("This node cannot join: {}", reason);
+                }
+                trouble = reason;
+                pauseMillis = Math.min(2 * pauseMillis, refused ? MAX_REFUSED_PAUSE_MILLIS : MAX_PAUSE_MILLIS);
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(pauseMillis));
+            }
+        }
+    }
+
+    private Identity prove() {
+        boolean hasProof = kept.storeAddress().equals(store.address());
+        ClusterRecord record = read(hasProof);
+        boolean silent = hasProof && record.clusterId() == 0;
+        if (kept.clusterId() != 0 && record.clusterId() != kept.clusterId() && !silent) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "its folder belongs to cluster %016x, which it joined at %s, but %s does not hold that cluster; correct the store's settings, or empty node.dir"
+                            .formatted(kept.clusterId(), kept.storeAddress(), store.address()));
+        }
+        if (!hasProof) {
+            proof.require();
+        }
+        return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation());
+    }
+
+    private ClusterRecord read(boolean hasProof) {
+        try {
+            return new RecordStore(store)
+                    .read(Deadline.afterMillis(hasProof ? GLANCE_MILLIS : READ_MILLIS))
+                    .record();
+        } catch (TidewaterException e) {
+            if (hasProof) {
+                return ClusterRecord.NONE;
+            }
+            throw e;
+        }
+    }
+}

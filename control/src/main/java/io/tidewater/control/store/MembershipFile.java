@@ -1,0 +1,42 @@
+package io.tidewater.control.store;
+
+import io.tidewater.control.raft.CheckedFile;
+import io.tidewater.core.wire.Records;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+
+/** Names the cluster that a node's folder belongs to, and the store that the node had proved when it joined. */
+final class MembershipFile {
+    record Content(long clusterId, String storeAddress) {
+        static final Content NONE = new Content(0, "");
+    }
+
+    private final Path path;
+
+    MembershipFile(Path nodeDirectory) {
+        this.path = nodeDirectory.resolve("membership");
+    }
+
+    /** A damaged file counts as none, so the proof is made again. */
+    Content read() {
+        try {
+            return Files.exists(path) ? Records.fromBytes(CheckedFile.read(path), Content.class) : Content.NONE;
+        } catch (ChecksumException _) {
+            return Content.NONE;
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read " + path, e);
+        }
+    }
+
+    void write(Content content) {
+        try {
+            Files.createDirectories(path.getParent());
+            CheckedFile.write(path, Records.toBytes(content));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot write " + path, e);
+        }
+    }
+}

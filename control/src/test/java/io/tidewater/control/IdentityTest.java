@@ -1,0 +1,120 @@
+package io.tidewater.control;
+
+import static io.tidewater.control.TestCluster.VOTERS;
+import static io.tidewater.control.TestCluster.get;
+import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.testing.MemoryObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Folders, stores and clusters that do not belong together. */
+class IdentityTest extends ClusterFixture {
+    private static final String RECORD = "cluster/record.json";
+
+    @Test
+    void aSecondClusterOnTheSameStoreWaitsForAnOperatorWhoseWordEndsTheFirst() {
+        startWithTable();
+        try (TestCluster second = new TestCluster(root.resolve("second"), nodes.store)) {
+            second.start(VOTERS);
+            second.awaitWaitingFor("n1", "a cluster whose voters are at");
+            nodes.create(Tables.table(12, "notes", 3));
+            assertThat(record().get("incarnation").asLong()).isEqualTo(1);
+
+            get(second.part("n1").discardLogs(soon()));
+            assertThat(second.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
+            nodes.awaitWaitingFor("n1", "replaced by incarnation 2");
+
+            nodes.killAll();
+            nodes.start(VOTERS);
+            nodes.awaitWaitingFor("n1", "replaced by incarnation 2");
+            assertThat(VOTERS).allMatch(id -> nodes.cluster(id).state().equals(ClusterState.UNKNOWN));
+            assertThat(record().get("incarnation").asLong()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void aNodeWithAnotherStoreStaysOutWithItsFolderOrWithout() throws IOException {
+        startWithTable();
+        MemoryObjectStore mistyped = new MemoryObjectStore() {
+            @Override
+            public String address() {
+                return "s3://memory/typo";
+            }
+        };
+        nodes.kill("n3");
+        nodes.otherStores.put("n3", mistyped);
+        nodes.start("n3");
+        nodes.awaitWaitingFor("n3", "does not hold that cluster");
+
+        nodes.kill("n3");
+        nodes.wipe("n3");
+        nodes.start("n3");
+        nodes.awaitWaitingFor("n3", "voters n1, n2 do not see what this node wrote");
+        assertThat(nodes.current().members().get("n3").runId()).isNotEqualTo(nodes.runId("n3"));
+        assertThat(mistyped.get(RECORD, soon())).isEmpty();
+    }
+
+    @Test
+    void aFolderOfAnotherClusterStaysOutEvenWhileTheStoreIsDown() throws IOException {
+        startWithTable();
+        try (TestCluster other = new TestCluster(root.resolve("other"))) {
+            other.start(VOTERS);
+            other.start("n4");
+            await("n4 has joined", () -> Files.exists(root.resolve("other/n4/membership")));
+        }
+        Files.move(root.resolve("other/n4"), root.resolve("n4"));
+        nodes.cutFromStore.add("n4");
+        nodes.start("n4");
+        nodes.awaitWaitingFor("n4", "empty the folder of node n4");
+        assertThat(nodes.current().members()).doesNotContainKey("n4");
+    }
+
+    @Test
+    void aKeptProofLetsNodesRestartInAnOutageButANewNodeWaits() {
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        nodes.store.setDown(true);
+        nodes.start(List.of("n1", "n2", "n3", "n4"));
+        nodes.awaitWaitingFor("n4", "store is down");
+        assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
+
+        nodes.store.setDown(false);
+        nodes.awaitState("n4 joins", state -> state.members().containsKey("n4"));
+        await(
+                "no probe is left",
+                () -> nodes.store.list("cluster/probes/", "", soon()).isEmpty());
+    }
+
+    @Test
+    void aLiveClusterErasesAClaimAndWritesALostRecordAgain() {
+        startWithTable();
+        long clusterId = record().get("clusterId").asLong();
+        assertThat(clusterId).isNotZero();
+        nodes.store.put(RECORD, record().put("claim", 7).toString().getBytes(UTF_8), soon());
+        await("the claim is erased", () -> record().get("claim").asLong() == 0);
+
+        nodes.store.delete(List.of(RECORD), soon());
+        await("the record is back", () -> nodes.store.get(RECORD, soon()).isPresent());
+        assertThat(record().get("clusterId").asLong()).isEqualTo(clusterId);
+    }
+
+    private ObjectNode record() {
+        try {
+            return (ObjectNode) new ObjectMapper()
+                    .readTree(nodes.store.get(RECORD, soon()).orElseThrow().bytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

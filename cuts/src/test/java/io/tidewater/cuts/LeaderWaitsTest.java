@@ -1,0 +1,66 @@
+package io.tidewater.cuts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.core.Token;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.cluster.Assignment;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.LedPartition;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.stage.DerivedStages;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LeaderWaitsTest {
+    private final Map<String, Object> answers = new HashMap<>(Map.of(
+            "await", CompletableFuture.completedFuture(null),
+            "prove", CompletableFuture.completedFuture(List.of(new LedPartition(0, 20_001, 0, 0, 0, 0))),
+            "knownBoundary", new long[1]));
+
+    @Test
+    void aWaitFromBeforeARestoreIsNotPassedByTheNewEpochs() {
+        answers.put("state", stateOf(1));
+        StageSources sources = new StageSources(
+                fake(PartitionLogs.class),
+                fake(HotTier.class),
+                fake(Catalog.class),
+                fake(DerivedStages.class),
+                () -> false);
+        LeaderWaits waits = new LeaderWaits("n1", fake(Cluster.class), sources, Runnable::run);
+        CompletableFuture<?> before = awaitDurable(waits, Position.of(1, 5));
+        assertThat(before).isNotDone();
+
+        answers.put("state", stateOf(2));
+        answers.put("knownBoundary", new long[] {Position.of(20_001, 1)});
+        assertThat(awaitDurable(waits, Position.of(20_001, 1))).isCompleted();
+        assertThat(before).isCompletedExceptionally();
+    }
+
+    private static CompletableFuture<?> awaitDurable(LeaderWaits waits, long position) {
+        return waits.await(1, List.of(new Token.Mark(1, 0, position)), Stage.DURABLE, Deadline.afterMillis(60_000));
+    }
+
+    private static ClusterState stateOf(long incarnation) {
+        TablePlacement table = new TablePlacement(
+                new TableDefinition(1, "t", 1, 1, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of()),
+                List.of(new Assignment(1, "n1", 1, List.of("n1"), List.of("n1"))),
+                "n1",
+                1);
+        return new ClusterState(incarnation, incarnation, Map.of(), Map.of(1L, table));
+    }
+
+    private <T> T fake(Class<T> type) {
+        return CutChooserTest.answering(type, answers);
+    }
+}

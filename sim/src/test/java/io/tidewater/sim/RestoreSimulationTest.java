@@ -1,0 +1,10 @@
+package io.tidewater.sim;
+
+import org.junit.jupiter.api.Test;
+
+class RestoreSimulationTest {
+    @Test
+    void survivorsAndSecondClustersLoseNoRow() {
+        RestoreSimulation.SEEDS.runFromProperties(30);
+    }
+}

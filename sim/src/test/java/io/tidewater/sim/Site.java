@@ -1,0 +1,240 @@
+package io.tidewater.sim;
+
+import io.tidewater.control.state.ControlState;
+import io.tidewater.control.state.Ledger;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.RecordCheck;
+import io.tidewater.control.store.RecordKeeper;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.catalog.NodeCatalog;
+import io.tidewater.lake.commit.StoredTables;
+import io.tidewater.lake.commit.TableWriter;
+import io.tidewater.lake.testing.LoneTable;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.log.sim.Promises.Invariant;
+import io.tidewater.log.sim.Scheduler;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.DefinitionsLease;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One cluster of a {@link RestoreSimulation}: its voters, reduced to a state and a production {@link RecordKeeper}, and one
+ * other node, which commits through a production {@link NodeCatalog} and waits for its boundary.
+ */
+final class Site implements RecordKeeper.Leader {
+    private static final TableDefinition TABLE = Tables.readings(1);
+    /** A controller that has been without trouble for this long has had time to erase any claim. */
+    private static final long LIVE_AFTER_MILLIS = 12_000;
+
+    final Map<String, String> voters;
+
+    private final Scheduler scheduler;
+    private final SharedStore store;
+    private final NodeCatalog catalog;
+    private final DurableTables tables;
+
+    private ControlState state = ControlState.EMPTY;
+    private RecordKeeper keeper;
+    private long stepAtMillis;
+    private boolean suspended;
+    private boolean overruled;
+    private boolean wasOverruled;
+    private long troubleUntilMillis;
+    private long cutUntilMillis;
+    private long pausedUntilMillis;
+    private long checkedLeaseUntilMillis;
+    private int epoch;
+    private int durableRows;
+
+    Site(Scheduler scheduler, SharedStore store, Threads threads, Map<String, String> voters) {
+        this.scheduler = scheduler;
+        this.store = store;
+        this.voters = voters;
+        catalog = LoneTable.newCatalog(store, threads, new Incarnation(this::incarnation, _ -> {}));
+        Cluster unregistered = (Cluster) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Cluster.class}, (_, _, _) -> ClusterState.UNKNOWN);
+        tables = new StoredTables(unregistered, null, catalog, Tables.settings(), () -> {});
+        keeper = newKeeper();
+        scheduler.every(20, 100, this::stepKeeper);
+        scheduler.every(500, 1_500, this::renewLease);
+        scheduler.every(1_000, 6_000, this::write);
+    }
+
+    long incarnation() {
+        return state.incarnation();
+    }
+
+    boolean hasDurableRows() {
+        return durableRows > 0;
+    }
+
+    boolean isLive() {
+        return keeper != null && scheduler.now() > troubleUntilMillis + LIVE_AFTER_MILLIS;
+    }
+
+    /** Nothing can stop a controller that is kept from reading the record, so its leases do not count. */
+    boolean holdsCheckedLease() {
+        return scheduler.now() < checkedLeaseUntilMillis;
+    }
+
+    boolean wasOverruled() {
+        return wasOverruled;
+    }
+
+    void loseVoters() {
+        keeper = null;
+    }
+
+    void electLeader() {
+        keeper = keeper == null ? null : newKeeper();
+    }
+
+    void overrule() {
+        overruled = suspended;
+        wasOverruled |= overruled;
+    }
+
+    void pauseNode(long millis) {
+        pausedUntilMillis = scheduler.now() + millis;
+    }
+
+    void cutFromStore(long millis) {
+        cutUntilMillis = scheduler.now() + millis;
+        troubleUntilMillis = Math.max(troubleUntilMillis, cutUntilMillis);
+    }
+
+    void noteTrouble() {
+        troubleUntilMillis = Math.max(troubleUntilMillis, scheduler.now());
+    }
+
+    @Override
+    public ControlState state() {
+        return state;
+    }
+
+    @Override
+    public ControlState confirm() {
+        return state;
+    }
+
+    @Override
+    public boolean isInDoubt() {
+        return false;
+    }
+
+    /** No survivor is heard from, which is the worst case. */
+    @Override
+    public long prepareFounding(ClusterRecord stored, String objection) {
+        suspended = true;
+        return objection == null || overruled ? stored.incarnation() + 1 : 0;
+    }
+
+    @Override
+    public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+        tables.define(TABLE, record.incarnation(), soon());
+        Map<Long, TablePlacement> placed = Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n4", 1));
+        state = new ControlState(
+                new ClusterState(record.version() + 1, record.incarnation(), Map.of(), placed),
+                List.of(),
+                Map.of(),
+                Ledger.EMPTY.withClusterId(record.clusterId()).withEpochCeiling(record.epochCeiling()));
+        epoch = epochFloor + 1;
+        suspended = false;
+        overruled = false;
+        noteTrouble();
+    }
+
+    @Override
+    public void recordStored(ClusterRecord record) {
+        throw new AssertionError("Neither the ID nor the epoch ceiling changes within an incarnation");
+    }
+
+    @Override
+    public void editStored(long requestId, Problem refusal) {
+        throw new AssertionError("No edit was pending");
+    }
+
+    private RecordKeeper newKeeper() {
+        stepAtMillis = 0;
+        suspended = false;
+        overruled = false;
+        noteTrouble();
+        return new RecordKeeper(new RecordKeeper.Surroundings(
+                store, () -> tables, this, voters, RestoreSimulation.TIMES, scheduler::now, scheduler.random()));
+    }
+
+    private void stepKeeper() {
+        if (keeper == null || scheduler.now() < Math.max(stepAtMillis, cutUntilMillis)) {
+            return;
+        }
+        store.caller = this;
+        try {
+            stepAtMillis = scheduler.now() + keeper.step();
+        } catch (TidewaterException _) {
+            noteTrouble();
+        }
+    }
+
+    private void renewLease() {
+        if (incarnation() == 0 || scheduler.now() < pausedUntilMillis) {
+            return;
+        }
+        boolean byController = isLive() && !suspended;
+        if (byController || (scheduler.now() >= cutUntilMillis && RecordCheck.matches(store.record(), state))) {
+            checkedLeaseUntilMillis = scheduler.now() + DefinitionsLease.MILLIS;
+        }
+    }
+
+    /** The write may have come in under a lease that has run out since, so none is asked for. */
+    private void write() {
+        if (incarnation() == 0 || scheduler.now() < Math.max(pausedUntilMillis, cutUntilMillis)) {
+            return;
+        }
+        long position = Position.of(epoch, durableRows + 1);
+        boolean committed = commit(position);
+        try {
+            catalog.refresh(TABLE.id(), soon());
+        } catch (TidewaterException refused) {
+            scheduler.trace("refresh", refused.getMessage());
+        }
+        long[] boundary = catalog.knownBoundary(TABLE.id());
+        if (boundary != null && boundary[0] >= position) {
+            Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
+                    committed,
+                    () -> "Incarnation %d calls a row durable that is not in the store".formatted(incarnation()));
+            durableRows++;
+        }
+    }
+
+    private boolean commit(long position) {
+        try {
+            LogMark from = tables.loadState(TABLE.id(), soon()).getFirst().to();
+            PartitionState row =
+                    new PartitionState(0, from, new LogMark(from.recordNumber() + 1, position), new long[0], List.of());
+            return new TableWriter(TABLE.id(), catalog, Tables.settings(), incarnation(), 1)
+                    .commit(TABLE, List.of(Tables.append(List.of(row), null)), soon())
+                    .taken()
+                    .getFirst();
+        } catch (TidewaterException refused) {
+            scheduler.trace("commit", refused.getMessage());
+            return false;
+        }
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+}
