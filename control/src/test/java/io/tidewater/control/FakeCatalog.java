@@ -4,7 +4,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.DurableTables;
-import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
@@ -38,10 +38,10 @@ final class FakeCatalog implements DurableTables {
     }
 
     @Override
-    public List<PartitionState> loadState(long tableId, Deadline deadline) {
+    public void readState(long tableId, long timeoutMillis, StateReader reader) {
         if (!definitions.containsKey(tableId)) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "No table " + tableId);
         }
-        return List.of();
+        reader.onEnds(List.of());
     }
 }

@@ -179,6 +179,10 @@ public final class LogPart implements AutoCloseable {
                 "log_backlog_bytes",
                 "Bytes of records on this node that are not durable yet",
                 () -> node.load().backlogBytes());
+        metrics.gauge(
+                "log_producers_in_memory",
+                "Producers whose latest changes are not on the local shelves yet",
+                node::producersOnHeap);
         metrics.gauge("log_budget_bytes", "The most that the backlog may hold", limits::backlogBytes);
         metrics.gauge(
                 "log_disk_bytes",

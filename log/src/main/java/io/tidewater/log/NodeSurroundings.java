@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.core.Deadline;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
@@ -11,7 +10,7 @@ import io.tidewater.log.protocol.Message;
 import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.DurableTables;
-import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.node.Peers;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,15 +105,15 @@ final class NodeSurroundings implements Surroundings {
     }
 
     @Override
-    public void loadCatalog(long tableId, Consumer<@Nullable List<PartitionState>> done) {
+    public void readCatalog(long tableId, StateReader reader, Consumer<Boolean> done) {
         Thread.ofVirtual().name("log-catalog").start(() -> {
             try {
-                List<PartitionState> states =
-                        durableTables.get().loadState(tableId, Deadline.afterMillis(CATALOG_TIMEOUT_MILLIS));
-                logThread.execute(() -> done.accept(states));
+                StateReader paced = new PacedReader(reader, logThread, CATALOG_TIMEOUT_MILLIS);
+                durableTables.get().readState(tableId, CATALOG_TIMEOUT_MILLIS, paced);
+                logThread.execute(() -> done.accept(true));
             } catch (RuntimeException e) {
                 LOG.debug("Cannot read the catalog of table {} for a recovery", tableId, e);
-                logThread.execute(() -> done.accept(null));
+                logThread.execute(() -> done.accept(false));
             }
         });
     }

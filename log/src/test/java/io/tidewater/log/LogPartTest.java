@@ -275,7 +275,7 @@ class LogPartTest {
     }
 
     @Test
-    void refusesNewProducersBeyondWhatASnapshotCanHold() {
+    void remembersMoreProducersThanASnapshotCanHold() {
         ColumnBatch row = Batches.counting(0, 1);
         IntFunction<CompletableFuture<WriteAck>> firstWrite = producer -> cluster.log("a")
                 .logs()
@@ -292,8 +292,11 @@ class LogPartTest {
             cluster.seal("a", _ -> {});
         }
 
-        assertThat(problem(firstWrite.apply(80_000)).code()).isEqualTo(ErrorCode.TOO_LARGE);
-        assertThat(firstWrite.apply(7).join().duplicate()).isTrue();
+        assertThat(firstWrite.apply(80_000).join().duplicate()).isFalse();
+        assertThat(IntStream.range(0, 800)
+                        .mapToObj(number -> firstWrite.apply(100 * number))
+                        .toList())
+                .allMatch(retry -> retry.join().duplicate());
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.Unsealed;
@@ -217,11 +218,14 @@ final class LoopbackCluster implements AutoCloseable {
         public void suspect(String nodeId) {}
 
         @Override
-        public List<PartitionState> loadState(long tableId, Deadline deadline) {
+        public void readState(long tableId, long timeoutMillis, StateReader reader) {
             if (storeDown) {
                 throw new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down");
             }
-            return durable();
+            List<PartitionState> states = durable();
+            if (reader.onEnds(states.stream().map(PartitionState::to).toList())) {
+                reader.onDeltas(states);
+            }
         }
 
         @Override

@@ -46,7 +46,7 @@ class StoredFormatTest {
         assertThat(folder.resolve("a/log/incarnation")).hasContent("1 90f599e3");
         assertThat(entries).extracting(Entry::type).containsExactly(3, 1, 1);
         assertThat(entries.get(0).payload().getLong(0)).isEqualTo(TABLE);
-        assertThat(entries.get(0).payload().limit()).isEqualTo(56);
+        assertThat(entries.get(0).payload().limit()).isEqualTo(65);
         ByteBuffer expected = ByteBuffer.allocate(72 + batch.sizeBytes()).order(ByteOrder.LITTLE_ENDIAN);
         expected.put((byte) 1).put((byte) 0).putShort((short) 7).putInt(0).putLong(TABLE);
         expected.putLong(2)
@@ -62,7 +62,7 @@ class StoredFormatTest {
         if (!file.slice(0, 4).equals(UTF_8.encode("TWAL"))) {
             return;
         }
-        assertThat(file.getInt(4)).isEqualTo(2);
+        assertThat(file.getInt(4)).isEqualTo(3);
         assertThat(file.getInt(28)).isEqualTo(crc(file.slice(0, 28)));
         for (int offset = 32; file.getInt(offset + 4) != 0; ) {
             int descriptor = file.getInt(offset + 4);

@@ -221,7 +221,7 @@ final class Site implements RecordKeeper.Leader {
 
     private boolean commit(long position) {
         try {
-            LogMark from = tables.loadState(TABLE.id(), soon()).getFirst().to();
+            LogMark from = tables.durableEnds(TABLE.id(), soon()).getFirst();
             PartitionState row =
                     new PartitionState(0, from, new LogMark(from.recordNumber() + 1, position), new long[0], List.of());
             return new TableWriter(TABLE.id(), catalog, Tables.settings(), incarnation(), 1)

@@ -202,7 +202,7 @@ public final class RecordKeeper {
         try {
             state.tables().keySet().stream()
                     .findFirst()
-                    .ifPresent(id -> tables.get().loadState(id, Deadline.afterMillis(LOOK_MILLIS)));
+                    .ifPresent(id -> tables.get().durableEnds(id, Deadline.afterMillis(LOOK_MILLIS)));
         } catch (TidewaterException e) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,

@@ -12,9 +12,14 @@ import io.tidewater.lake.format.StateCodec;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Threads;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads tables' objects and moves their pointers. Calls block. */
@@ -25,6 +30,8 @@ public final class TableStore {
     private static final long FIRST_PATIENCE_MILLIS = 500;
 
     private static final long MAX_PATIENCE_MILLIS = 16_000;
+
+    private static final long STATE_BYTES_AT_ONCE = 8 << 20;
 
     /** A pointer as it was read or written. */
     public record Head(Pointer pointer, String etag) {}
@@ -76,11 +83,28 @@ public final class TableStore {
         return Root.fromBytes(key, read(key, deadline));
     }
 
-    /** By partition, the whole state at a version, which the caller has pinned. */
-    public List<PartitionState> state(Root root, Deadline deadline) {
-        List<byte[]> bodies = Threads.inParallel(
-                root.stateFiles(), file -> SideFile.STATE.unwrap(file.key(), read(file.key(), deadline)));
-        return StateCodec.fold(root.table().partitionCount(), bodies);
+    /** What each of a pinned version's state files holds. They are read as they are asked for, a few at a time. */
+    public Iterator<List<PartitionState>> states(List<Root.StateFile> files, long timeoutMillis) {
+        Deque<Root.StateFile> unread = new ArrayDeque<>(files);
+        Deque<byte[]> bodies = new ArrayDeque<>();
+        return Stream.generate(() -> {
+                    if (bodies.isEmpty()) {
+                        bodies.addAll(readSome(unread, Deadline.afterMillis(timeoutMillis)));
+                    }
+                    return StateCodec.decode(bodies.removeFirst());
+                })
+                .limit(files.size())
+                .iterator();
+    }
+
+    private List<byte[]> readSome(Deque<Root.StateFile> unread, Deadline deadline) {
+        List<Root.StateFile> files = new ArrayList<>();
+        for (long bytes = 0;
+                bytes < STATE_BYTES_AT_ONCE && !unread.isEmpty();
+                bytes += files.getLast().sizeBytes()) {
+            files.add(unread.removeFirst());
+        }
+        return Threads.inParallel(files, file -> SideFile.STATE.unwrap(file.key(), read(file.key(), deadline)));
     }
 
     public byte[] read(String key, Deadline deadline) {

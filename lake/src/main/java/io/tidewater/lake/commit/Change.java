@@ -45,8 +45,8 @@ public sealed interface Change {
     /** Removes files whose rows all lie under a retention floor. */
     record Expire(List<FileEntry> files) implements Change {}
 
-    /** Swaps the first state files for a checkpoint that they add up to. */
-    record Fold(List<Root.StateFile> folded, Root.StateFile checkpoint) implements Change {}
+    /** Swaps a run of state files for others that add up to the same. */
+    record Fold(List<Root.StateFile> folded, List<Root.StateFile> replacement) implements Change {}
 
     /** Closes the table to objects whose basis is below this version, so that those it lacks can be deleted. */
     record Condemn(long belowVersion) implements Change {}

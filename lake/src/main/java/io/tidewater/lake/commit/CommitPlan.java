@@ -18,6 +18,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,13 +159,12 @@ public final class CommitPlan {
     }
 
     private boolean fold(Change.Fold fold) {
-        List<Root.StateFile> first =
-                stateFiles.subList(0, Math.min(fold.folded().size(), stateFiles.size()));
-        if (!first.equals(fold.folded()) || isCondemned(fold.checkpoint().key())) {
+        int start = Collections.indexOfSubList(stateFiles, fold.folded());
+        if (start < 0 || fold.replacement().stream().anyMatch(file -> isCondemned(file.key()))) {
             return false;
         }
-        first.clear();
-        stateFiles.addFirst(fold.checkpoint());
+        stateFiles.subList(start, start + fold.folded().size()).clear();
+        stateFiles.addAll(start, fold.replacement());
         return true;
     }
 

@@ -13,11 +13,13 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Trouble;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 
 /** Creates, alters and drops tables in the store, from any node and whether or not they have a committer. */
@@ -89,9 +91,13 @@ public final class StoredTables implements DurableTables {
     }
 
     @Override
-    public List<PartitionState> loadState(long tableId, Deadline deadline) {
-        try (PinnedVersion current = catalog.pinCurrent(tableId, deadline)) {
-            return store.state(current.root(), deadline);
+    public void readState(long tableId, long timeoutMillis, StateReader reader) {
+        try (PinnedVersion current = catalog.pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))) {
+            Iterator<List<PartitionState>> files = store.states(current.root().stateFiles(), timeoutMillis);
+            boolean wanted = reader.onEnds(current.root().ends());
+            while (wanted && files.hasNext()) {
+                wanted = reader.onDeltas(files.next());
+            }
         }
     }
 }

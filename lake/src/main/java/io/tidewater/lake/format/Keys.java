@@ -23,6 +23,7 @@ public final class Keys {
     private static final HexFormat HEX = HexFormat.of();
     private static final int VERSION_DIGITS = 12;
     private static final String PARQUET = ".parquet";
+    private static final String CHECKPOINT = ".checkpoint";
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w.-]{1,64}");
     private static final Pattern VERSIONED =
             Pattern.compile("tables/\\p{XDigit}{16}/(metadata|data|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
@@ -70,7 +71,15 @@ public final class Keys {
     }
 
     public static String checkpoint(long tableId, long basis, long nonce) {
-        return table(tableId) + "state/" + stem(basis, nonce) + ".checkpoint";
+        return table(tableId) + "state/" + stem(basis, nonce) + CHECKPOINT;
+    }
+
+    public static boolean isCheckpoint(String key) {
+        return key.endsWith(CHECKPOINT);
+    }
+
+    public static String foldedDeltas(long tableId, long basis, long nonce) {
+        return table(tableId) + "state/" + stem(basis, nonce) + ".deltas";
     }
 
     /** Iceberg's manifests have no place for a file's level and writer, so its name carries them. */

@@ -39,18 +39,23 @@ public final class StateCodec {
     public static List<PartitionState> fold(int partitionCount, List<byte[]> bodies) {
         PartitionState[] states = new PartitionState[partitionCount];
         Arrays.setAll(states, PartitionState::empty);
+        for (byte[] body : bodies) {
+            decode(body).forEach(delta -> states[delta.partition()] = states[delta.partition()].followedBy(delta));
+        }
+        return List.of(states);
+    }
+
+    public static List<PartitionState> decode(byte[] body) {
+        List<PartitionState> deltas = new ArrayList<>();
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(body, null);
         try {
-            for (byte[] body : bodies) {
-                BinaryDecoder in = DecoderFactory.get().binaryDecoder(body, null);
-                while (!in.isEnd()) {
-                    PartitionState delta = read(in);
-                    states[delta.partition()] = states[delta.partition()].followedBy(delta);
-                }
+            while (!in.isEnd()) {
+                deltas.add(read(in));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return List.of(states);
+        return deltas;
     }
 
     private static void write(PartitionState state, BinaryEncoder out) throws IOException {

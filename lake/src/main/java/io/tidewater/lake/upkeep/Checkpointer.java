@@ -9,8 +9,11 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
-import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.lake.format.StateFolder;
+import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.task.Task;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -19,6 +22,8 @@ final class Checkpointer implements AutoCloseable {
     private static final long ROUND_MILLIS = 1_000;
     private static final int MAX_DELTAS = 64;
     private static final long MAX_DELTA_BYTES = 16 << 20;
+    private static final long MAX_FOLDED_HEAP_BYTES = 24 << 20;
+    private static final long SLICE_HEAP_BYTES = 16 << 20;
 
     private final CommitterTerm duty;
     private final Task task;
@@ -32,13 +37,7 @@ final class Checkpointer implements AutoCloseable {
     private long round(KnownVersion version) {
         Root root = version.root();
         if (isDue(root.stateFiles())) {
-            Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
-            ObjectStore store = duty.backgroundStore();
-            byte[] bytes = SideFile.STATE.wrap(List.of(StateCodec.encode(new TableStore(store).state(root, deadline))));
-            String key = Keys.checkpoint(
-                    duty.tableId(), root.version(), ThreadLocalRandom.current().nextLong());
-            store.put(key, bytes, deadline);
-            duty.committer().commit(new Change.Fold(root.stateFiles(), new Root.StateFile(key, bytes.length)));
+            duty.committer().commit(fold(root));
             return 0;
         }
         if (History.isRotationDue(
@@ -48,13 +47,52 @@ final class Checkpointer implements AutoCloseable {
         return ROUND_MILLIS;
     }
 
-    /** A recovery reads the whole chain, so it may be neither long nor much larger than the state itself. */
+    /** A recovery reads the whole chain, so what follows the checkpoint may be neither long nor large. */
     private static boolean isDue(List<Root.StateFile> chain) {
-        long deltaBytes =
-                chain.stream().skip(1).mapToLong(Root.StateFile::sizeBytes).sum();
-        return chain.size() > MAX_DELTAS
-                || (deltaBytes > MAX_DELTA_BYTES
-                        && deltaBytes > 2 * chain.getFirst().sizeBytes());
+        List<Root.StateFile> deltas = chain.subList(countSlices(chain), chain.size());
+        return deltas.size() >= MAX_DELTAS
+                || deltas.stream().mapToLong(Root.StateFile::sizeBytes).sum() > MAX_DELTA_BYTES;
+    }
+
+    private static int countSlices(List<Root.StateFile> chain) {
+        return (int)
+                chain.stream().takeWhile(file -> Keys.isCheckpoint(file.key())).count();
+    }
+
+    /** A checkpoint of many slices is rewritten only when enough has changed. Until then the deltas become one. */
+    private Change.Fold fold(Root root) {
+        TableStore store = new TableStore(duty.backgroundStore());
+        List<Root.StateFile> chain = root.stateFiles();
+        int slices = countSlices(chain);
+        int end = slices;
+        StateFolder folder = new StateFolder();
+        Iterator<List<PartitionState>> deltas =
+                store.states(chain.subList(slices, chain.size()), CommitterTerm.STORE_TIMEOUT_MILLIS);
+        for (; folder.heapBytes() < MAX_FOLDED_HEAP_BYTES && deltas.hasNext(); end++) {
+            folder.add(deltas.next());
+        }
+        if (slices > 1 && folder.heapBytes() < SLICE_HEAP_BYTES / 2) {
+            String key = Keys.foldedDeltas(
+                    duty.tableId(), root.version(), ThreadLocalRandom.current().nextLong());
+            return new Change.Fold(chain.subList(slices, end), List.of(put(key, folder.deltas())));
+        }
+        List<Root.StateFile> written = new ArrayList<>();
+        folder.mergeInto(
+                store.states(chain.subList(0, slices), CommitterTerm.STORE_TIMEOUT_MILLIS),
+                SLICE_HEAP_BYTES,
+                slice -> written.add(put(
+                        Keys.checkpoint(
+                                duty.tableId(),
+                                root.version(),
+                                ThreadLocalRandom.current().nextLong()),
+                        slice)));
+        return new Change.Fold(chain.subList(0, end), written);
+    }
+
+    private Root.StateFile put(String key, List<PartitionState> states) {
+        byte[] bytes = SideFile.STATE.wrap(List.of(StateCodec.encode(states)));
+        duty.backgroundStore().put(key, bytes, Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS));
+        return new Root.StateFile(key, bytes.length);
     }
 
     @Override

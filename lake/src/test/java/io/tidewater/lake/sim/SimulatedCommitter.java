@@ -102,7 +102,7 @@ public final class SimulatedCommitter implements Office {
         Root root = table.head();
         String key = Keys.checkpoint(Tables.ID, root.version(), table.random.nextLong());
         table.store.put(key, SideFile.STATE.wrap(List.of(StateCodec.encode(table.state(root)))));
-        submit(new Change.Fold(root.stateFiles(), new Root.StateFile(key, 1)));
+        submit(new Change.Fold(root.stateFiles(), List.of(new Root.StateFile(key, 1))));
     }
 
     private void submit(Change change) {

@@ -7,18 +7,22 @@ import io.tidewater.lake.LakePart;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.format.StateCodec;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.testing.Waiting;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -210,8 +214,22 @@ public final class LakeCluster implements AutoCloseable {
             assertExact(version);
             assertSameRows(outside.rows(outside.open(metadataLocation(version)).newScan()), rows(version));
         }
-        assertThat(node(any).lake().durableTables().loadState(Tables.ID, deadline()))
+        List<byte[]> pieces = new ArrayList<>();
+        node(any).lake().durableTables().readState(Tables.ID, deadline().remainingMillis(), new StateReader() {
+            @Override
+            public boolean onEnds(List<LogMark> ends) {
+                assertThat(ends).isEqualTo(log.ends());
+                return true;
+            }
+
+            @Override
+            public boolean onDeltas(List<PartitionState> deltas) {
+                return pieces.add(StateCodec.encode(deltas));
+            }
+        });
+        assertThat(StateCodec.fold(log.ends().size(), pieces))
                 .usingRecursiveComparison()
+                .ignoringCollectionOrderInFields("producers")
                 .isEqualTo(log.states());
     }
 

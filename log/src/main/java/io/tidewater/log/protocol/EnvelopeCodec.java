@@ -24,6 +24,7 @@ import io.tidewater.log.protocol.Message.SessionEnded;
 import io.tidewater.log.protocol.Message.Tell;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
+import io.tidewater.log.replica.ShelfCopy;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -114,6 +115,11 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case Resume(long shared, long target) ->
                 out.writeByte(6).writeLong(shared).writeLong(target);
             case Install(MemorySegment snapshot) -> writeBytes(snapshot, out.writeByte(7));
+            case Item.Discard() -> out.writeByte(13);
+            case Item.Shelve(ShelfCopy(long location, long low, long high, MemorySegment producers)) ->
+                writeBytes(
+                        producers,
+                        out.writeByte(14).writeLong(location).writeLong(low).writeLong(high));
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
             case Fence() -> out.writeByte(9);
             case Fenced(LogSummary log, boolean counts, List<Item.Lease> leases) -> {
@@ -121,9 +127,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                 out.writeBoolean(counts).writeInt(leases.size());
                 leases.forEach(lease -> out.writeLong(lease.holderRunId()).writeLong(lease.leftMillis()));
             }
-            case Fetch(long ticket, LogSummary log, LogMark target) -> {
+            case Fetch(long ticket, LogSummary log, LogMark target, long lastShelf) -> {
                 writeSummary(log, out.writeByte(11).writeLong(ticket));
                 writeMark(target, out);
+                out.writeLong(lastShelf);
             }
             case Fetched(long ticket, boolean hasTarget) ->
                 out.writeByte(12).writeLong(ticket).writeBoolean(hasTarget);
@@ -147,8 +154,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         readSummary(in),
                         in.readBoolean(),
                         readList(in, () -> new Item.Lease(in.readLong(), in.readLong())));
-            case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in));
+            case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in), in.readLong());
             case 12 -> new Fetched(in.readLong(), in.readBoolean());
+            case 13 -> new Item.Discard();
+            case 14 -> new Item.Shelve(new ShelfCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }

@@ -3,8 +3,8 @@ package io.tidewater.log.protocol;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.log.replica.Replica;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's share of a {@link ReplicaLink}. It sends from the log, so keeping up and catching up are the same thing. */
 final class Feed {
@@ -27,6 +27,7 @@ final class Feed {
     private final Leadership leadership;
     private final Replica replica;
     private Step step = Step.PROBE;
+    private @Nullable Transfer transfer;
     private long sent;
     private long durableSent;
     private long synced;
@@ -74,6 +75,7 @@ final class Feed {
     void onHolds(LogSummary log) {
         if (step == Step.AWAIT_ANSWER) {
             sent = replica.sharedWith(log);
+            transfer = null;
             step = Step.RESUME;
             link.wake(this);
         }
@@ -99,8 +101,13 @@ final class Feed {
         }
         int bytes = 0;
         if (sent < replica.baseNumber()) {
-            MemorySegment snapshot = replica.snapshot().encode();
-            bytes += add(items, new Item.Install(snapshot), snapshot.byteSize());
+            transfer = transfer == null ? new Transfer(0) : transfer;
+            bytes += transfer.send(replica, roomBytes, (body, carriedBytes) -> add(items, body, carriedBytes));
+            if (!transfer.isDone()) {
+                link.wake(this);
+                return bytes;
+            }
+            transfer = null;
             sent = replica.durableNumber();
             step = Step.RESUME;
         }

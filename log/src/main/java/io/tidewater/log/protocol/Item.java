@@ -3,6 +3,7 @@ package io.tidewater.log.protocol;
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
+import io.tidewater.log.replica.ShelfCopy;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -18,7 +19,13 @@ public record Item(PartitionId partition, int epoch, Body body) {
     /** Leader to follower: records follow from {@code shared}. The log had reached {@code target} after the probe. */
     public record Resume(long shared, long target) implements Body {}
 
-    /** An encoded {@link io.tidewater.log.replica.Snapshot}, which replaces the receiver's log. */
+    /** The receiver gives up its log. {@link Shelve} items follow, if there are any, and then an {@link Install}. */
+    public record Discard() implements Body {}
+
+    /** Some of the sender's stored producers. */
+    public record Shelve(ShelfCopy shelf) implements Body {}
+
+    /** An encoded {@link io.tidewater.log.replica.Snapshot}, from which the receiver's log starts. */
     public record Install(MemorySegment snapshot) implements Body {}
 
     /** The next record. */
@@ -53,9 +60,9 @@ public record Item(PartitionId partition, int epoch, Body body) {
      */
     public record Lease(long holderRunId, long leftMillis) {}
 
-    /** New leader to the replica with the highest log: send what follows my log, towards {@code target}. */
-    public record Fetch(long ticket, LogSummary log, LogMark target) implements Body {}
+    /** New leader to the replica with the highest log: send what follows my log, towards {@code target}. {@code lastShelf} is the location of the last that has come, or 0. */
+    public record Fetch(long ticket, LogSummary log, LogMark target, long lastShelf) implements Body {}
 
-    /** Comes before the {@link Install} and {@link Append} items that answer a fetch. */
+    /** Comes before the items that answer a fetch. */
     public record Fetched(long ticket, boolean hasTarget) implements Body {}
 }

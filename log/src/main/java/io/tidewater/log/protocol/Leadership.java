@@ -86,6 +86,7 @@ final class Leadership {
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.votes = new long[assignment.replicas().size()];
         local.shares().moveTable(partition.table.usage, replica.backlogBytes());
+        replica.onShelved(this::forgetIfCommitted);
     }
 
     int epoch() {
@@ -119,7 +120,7 @@ final class Leadership {
 
     private Writer recall(String name) {
         Writer writer = new Writer(replica.copyOfProducer(name));
-        boolean onlyWriter = name.isEmpty() && replica.producerCount() == 0;
+        boolean onlyWriter = name.isEmpty() && !replica.hasProducers();
         double bytes = onlyWriter ? replica.backlogBytes() : replica.backlogBytesOf(writer.producer);
         local.shares().recallProducer(writer.usage, bytes);
         return writer;
@@ -128,6 +129,14 @@ final class Leadership {
     /** Lets go of a producer that has only been refused, so that such requests cost no memory. */
     void forgetIfIdle(String name, Writer writer) {
         if (writer.lastRecord == 0) {
+            writers.remove(name);
+        }
+    }
+
+    /** A writer goes when its producer leaves the replica's heap, so that one budget bounds both. */
+    private void forgetIfCommitted(String name) {
+        Writer writer = writers.get(name);
+        if (writer != null && writer.lastRecord <= replica.committedNumber()) {
             writers.remove(name);
         }
     }
@@ -273,6 +282,8 @@ final class Leadership {
             local.shares().moveTable(partition.table.usage, -replica.backlogBytes());
         }
         phase = Phase.STOPPED;
+        writers.clear();
+        replica.onShelved(_ -> {});
         feeds.forEach(Feed::stop);
         List<Waiter<?>> left = List.copyOf(waiters);
         waiters.clear();

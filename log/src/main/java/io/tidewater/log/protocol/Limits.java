@@ -5,7 +5,7 @@ package io.tidewater.log.protocol;
  *
  * @param backlogBytes for records that are not durable yet, as leader or follower
  * @param backlogRecords for the same, since even a stored page of the index takes some heap
- * @param producers that the node's replicas remember in all, at up to 1 KB of heap each
+ * @param producers that the node's replicas keep on the heap, at up to 1 KB each. Others are on shelves in the log
  * @param unreplicatedBytes for records that this node has sequenced and no quorum has yet
  * @param windowBytes of durable records that are kept for queries and for followers that lag
  * @param residentBytes of the log's files that stay mapped in
@@ -24,6 +24,11 @@ public record Limits(
         int unmergedFiles,
         int messageBytes,
         long rolloverIndex) {
+    /** A shelf of producers splits beyond this. One is read for each producer that is not in memory, and rewritten whole. */
+    int shelfBytes() {
+        return Math.min(8 << 10, segmentBytes / 8);
+    }
+
     /** This many records are indexed on the heap, at 20 bytes each, and the rest at a hundredth of that. */
     long heapRecords() {
         return backlogRecords / 1024;

@@ -13,6 +13,7 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.replica.Backlog;
 import io.tidewater.log.replica.HotReader;
+import io.tidewater.log.replica.ProducerBudget;
 import io.tidewater.log.replica.Replay;
 import io.tidewater.log.replica.Trimmer;
 import io.tidewater.log.wal.Disk;
@@ -60,6 +61,7 @@ public final class LogNode {
     private @Nullable Boolean reportedCaughtUp;
 
     private volatile Load load = Load.IDLE;
+    private volatile long producersOnHeap;
 
     public LogNode(
             String nodeId,
@@ -70,7 +72,8 @@ public final class LogNode {
             RandomGenerator random,
             Metrics metrics) {
         Wal wal = new Wal(disk, limits.segmentBytes(), random);
-        Backlog backlog = new Backlog(limits.heapRecords());
+        Backlog backlog =
+                new Backlog(limits.heapRecords(), new ProducerBudget(limits.producers(), limits.shelfBytes()));
         local = new Local(
                 nodeId, runId, limits, world, random, wal, backlog, new FairShares(backlog, limits.backlogBytes()));
         reader = new HotReader(wal);
@@ -99,6 +102,11 @@ public final class LogNode {
     /** For any thread. */
     public Load load() {
         return load;
+    }
+
+    /** For any thread, which may see a figure that is a moment old. */
+    public long producersOnHeap() {
+        return producersOnHeap;
     }
 
     /** Reads what earlier runs left on the disk. */
@@ -253,8 +261,10 @@ public final class LogNode {
         leaders.tick(now);
         searches.tick();
         recoveries.wake();
+        local.backlog().producers().step(partitions.replicas());
         trimmer.step(partitions.replicas());
         load = admission.tick(now);
+        producersOnHeap = local.backlog().producers().onHeap();
         if (now - upkeepMillis >= UPKEEP_MILLIS) {
             upkeepMillis = now;
             local.wal().tick(now, local.limits().residentBytes());

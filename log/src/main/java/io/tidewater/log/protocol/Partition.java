@@ -2,7 +2,6 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
 import io.tidewater.log.replica.Replica;
-import io.tidewater.log.replica.Snapshot;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,12 +69,12 @@ final class Partition {
         }
     }
 
-    /** Replaces the log, after which it has to catch up again. False if the disk is full. */
-    boolean install(Snapshot snapshot) {
+    /** Gives up the log for another, after which it has to catch up again. */
+    void discard() {
         counts = false;
         behind.add(this);
         catchUpTarget = Long.MAX_VALUE;
-        return replica.install(snapshot);
+        replica.discard();
     }
 
     /** Nothing of a lower epoch is taken. */

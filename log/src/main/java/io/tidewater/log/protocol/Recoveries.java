@@ -3,6 +3,9 @@ package io.tidewater.log.protocol;
 import io.tidewater.core.PartitionId;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.lake.StateReader;
+import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -106,17 +109,49 @@ final class Recoveries {
     }
 
     private void startReading(long tableId, List<Recovery> readers) {
-        local.world().loadCatalog(tableId, states -> {
+        Reading reading = new Reading(readers);
+        local.world().readCatalog(tableId, reading, whole -> {
             catalogsBeingRead.remove(tableId);
             awake = true;
-            for (Recovery reader : readers) {
-                if (reader.equals(running.get(reader.partition.id())) && !reader.isOvertaken()) {
-                    reader.onCatalog(
-                            states == null
-                                    ? null
-                                    : states.get(reader.partition.id().partition()));
+            reading.current().forEach(reader -> reader.onCatalogRead(whole));
+        });
+    }
+
+    /** Deals one table's durable state out to the recoveries that asked for it. */
+    private final class Reading implements StateReader {
+        private final Map<Integer, Recovery> readers = new TreeMap<>();
+
+        Reading(List<Recovery> asked) {
+            asked.forEach(reader -> readers.put(reader.partition.id().partition(), reader));
+        }
+
+        @Override
+        public boolean onEnds(List<LogMark> ends) {
+            awake = true;
+            boolean wanted = false;
+            for (Recovery reader : current()) {
+                wanted |= reader.onCatalogEnd(ends.get(reader.partition.id().partition()));
+            }
+            return wanted;
+        }
+
+        @Override
+        public boolean onDeltas(List<PartitionState> deltas) {
+            for (PartitionState delta : deltas) {
+                Recovery reader = readers.get(delta.partition());
+                if (reader != null && isCurrent(reader)) {
+                    reader.onCatalogDelta(delta);
                 }
             }
-        });
+            return readers.values().stream().anyMatch(reader -> reader.isTakingCatalog() && isCurrent(reader));
+        }
+
+        List<Recovery> current() {
+            return readers.values().stream().filter(this::isCurrent).toList();
+        }
+
+        private boolean isCurrent(Recovery reader) {
+            return reader.equals(running.get(reader.partition.id())) && !reader.isOvertaken();
+        }
     }
 }

@@ -4,6 +4,7 @@ import io.tidewater.core.Position;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.LogSummary;
 import io.tidewater.log.replica.Replica;
+import io.tidewater.log.replica.ShelfCopy;
 import io.tidewater.log.replica.Snapshot;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.cluster.Assignment;
@@ -59,6 +60,12 @@ final class Recovery {
     private LogMark target = LogMark.START;
     private long ticket;
     private boolean takingFetched;
+
+    /** Where the last shelf that was fetched lies, in the log of this run of the source. */
+    private long lastShelf;
+
+    private long lastShelfRunId;
+    private boolean takingCatalog;
     private boolean catalogWanted;
     private boolean catalogRequired;
     private long notBeforeMillis = Long.MIN_VALUE;
@@ -127,13 +134,26 @@ final class Recovery {
                     ticket = 0;
                     askAtMillis = Long.MIN_VALUE;
                 }
-                if (takingFetched && !hasTarget) {
+                if (takingFetched && (!hasTarget || (lastShelf != 0 && runId != lastShelfRunId))) {
                     startOver(local.now());
+                }
+            }
+            case Item.Discard() -> {
+                if (takingFetched) {
+                    partition.discard();
+                }
+            }
+            case Item.Shelve(ShelfCopy shelf) -> {
+                if (takingFetched) {
+                    took(replica.receive(shelf));
+                    lastShelf = takingFetched ? shelf.location() : lastShelf;
+                    lastShelfRunId = runId;
                 }
             }
             case Item.Install(MemorySegment snapshot) -> {
                 if (takingFetched) {
-                    took(partition.install(Snapshot.decode(snapshot)));
+                    took(replica.install(Snapshot.decode(snapshot)));
+                    lastShelf = 0;
                 }
             }
             case Item.Append(LogRecord record) -> {
@@ -145,17 +165,40 @@ final class Recovery {
         }
     }
 
-    /** Hears the catalog's state as of some time after the fence, or null if the store gave no answer. */
-    void onCatalog(@Nullable PartitionState durable) {
+    /** Hears where the catalog ended at some time after the fence. True if the log has to start again from its state. */
+    boolean onCatalogEnd(LogMark end) {
+        if (step != Step.CATALOG) {
+            return false;
+        }
+        if (replica.isWhole() && (replica.contains(end) || end.recordNumber() < replica.baseNumber())) {
+            replica.learnDurable(end);
+            enter(Step.START, local.now());
+        } else {
+            partition.discard();
+            catalogRequired = true;
+            takingCatalog = true;
+        }
+        return takingCatalog;
+    }
+
+    void onCatalogDelta(PartitionState delta) {
+        takingCatalog = takingCatalog && replica.receive(delta);
+    }
+
+    boolean isTakingCatalog() {
+        return takingCatalog;
+    }
+
+    /** Without {@code whole} the store gave no answer, or stopped halfway. */
+    void onCatalogRead(boolean whole) {
         if (step != Step.CATALOG) {
             return;
         }
-        long now = local.now();
-        boolean done = durable == null ? !catalogRequired : reach(durable);
-        if (done) {
-            enter(Step.START, now);
+        if (!catalogRequired || (whole && takingCatalog && replica.installReceived())) {
+            enter(Step.START, local.now());
         } else {
-            askAtMillis = now + Timing.PING_MILLIS;
+            takingCatalog = false;
+            askAtMillis = local.now() + Timing.PING_MILLIS;
         }
     }
 
@@ -247,18 +290,8 @@ final class Recovery {
         } else if (now >= askAtMillis) {
             askAtMillis = now + FETCH_AGAIN_MILLIS;
             ticket = recoveries.nextTicket();
-            ask(source, new Item.Fetch(ticket, replica.summary(), target));
+            ask(source, new Item.Fetch(ticket, replica.summary(), target, lastShelf));
         }
-    }
-
-    /** Makes the log reach at least as far as the catalog. False if the disk is full. */
-    private boolean reach(PartitionState durable) {
-        LogMark end = durable.to();
-        if (replica.isWhole() && (replica.contains(end) || end.recordNumber() < replica.baseNumber())) {
-            replica.learnDurable(end);
-            return true;
-        }
-        return partition.install(Snapshot.ofCatalog(partition.table.id, durable));
     }
 
     private void took(boolean success) {
@@ -281,6 +314,8 @@ final class Recovery {
         stepSinceMillis = now;
         askAtMillis = Long.MIN_VALUE;
         takingFetched = false;
+        takingCatalog = false;
+        lastShelf = 0;
         ticket = 0;
     }
 

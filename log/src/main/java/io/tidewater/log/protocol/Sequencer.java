@@ -33,9 +33,6 @@ final class Sequencer {
     /** Leaves a billion status calls of room above any generation that a client names. */
     private static final int MAX_CLAIMED_GENERATION = 1 << 30;
 
-    /** Producers never expire, and a partition's snapshot must fit in one message, at up to 783 bytes for each. */
-    private static final int MAX_PRODUCERS = 80_000;
-
     private final Local local;
     private final Admission admission;
     private final BatchSearches searches;
@@ -57,8 +54,6 @@ final class Sequencer {
             sequence(leadership, writer, request, Origin.NOBODY, call);
         } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
             call.refuse(invalid(request.sequence(), request.generation()));
-        } else if (isOneTooMany(leadership, producer)) {
-            call.refuse(tooManyProducers(request.producer()));
         } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
             Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
             sequence(leadership, writer, request, origin, call);
@@ -85,8 +80,6 @@ final class Sequencer {
         int fenced = request.generation() == null ? producer.generation() : request.generation();
         if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
             call.refuse(invalid(request.sequence(), fenced));
-        } else if (isOneTooMany(leadership, producer)) {
-            call.refuse(tooManyProducers(request.producer()));
         } else if (request.sequence() < producer.nextSequence()) {
             reportWritten(leadership, writer, request, call);
         } else {
@@ -269,25 +262,6 @@ final class Sequencer {
     /** A generation may be higher than the log knows, since a restore from the store can lose the latest fences. */
     private static boolean isPlausible(int generation, Producer producer) {
         return generation >= 0 && generation <= Math.max(producer.generation(), MAX_CLAIMED_GENERATION);
-    }
-
-    private boolean isOneTooMany(Leadership leadership, Producer producer) {
-        return producer.nextSequence() == 0
-                && producer.generation() == 0
-                && (leadership.partition.replica.producerCount() >= MAX_PRODUCERS
-                        || local.backlog().producers() >= local.limits().producers());
-    }
-
-    private Problem tooManyProducers(String name) {
-        String message =
-                "Producer '%s' is new, but a partition remembers at most %,d, and node %s at most %,d by its memory. "
-                        .formatted(
-                                ProducerNames.idOf(name),
-                                MAX_PRODUCERS,
-                                local.nodeId(),
-                                local.limits().producers());
-        return Problem.of(ErrorCode.TOO_LARGE, message + "Use producer IDs again, or write without one")
-                .withOutcome(Outcome.NOT_WRITTEN);
     }
 
     private static Problem invalid(long sequence, int generation) {

@@ -1,11 +1,9 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
-import io.tidewater.spi.log.PartitionState;
-import java.util.List;
+import io.tidewater.spi.lake.StateReader;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** All that a {@link LogNode} knows of, and does to, the world beyond its disk. No call blocks or calls back at once. */
 public interface Surroundings {
@@ -26,8 +24,8 @@ public interface Surroundings {
 
     void reportCaughtUp(boolean caughtUp);
 
-    /** Reads a table's durable state. {@code done} runs on the log's thread, with null if the store gave no answer. */
-    void loadCatalog(long tableId, Consumer<@Nullable List<PartitionState>> done);
+    /** Reads a table's durable state. The reader and then {@code done} run on the log's thread, with false if the store failed. */
+    void readCatalog(long tableId, StateReader reader, Consumer<Boolean> done);
 
     boolean storeKnownDown();
 

@@ -2,6 +2,7 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
+import io.tidewater.log.replica.ShelfCopy;
 import io.tidewater.log.replica.Snapshot;
 import io.tidewater.spi.log.LogMark;
 import java.lang.foreign.MemorySegment;
@@ -153,8 +154,12 @@ final class Upstream {
                 partition.catchUpTarget = target;
                 answerSynced(item, shared, answers);
             }
+            case Item.Discard() -> partition.discard();
+            case Item.Shelve(ShelfCopy shelf) -> {
+                return replica.receive(shelf);
+            }
             case Item.Install(MemorySegment snapshot) -> {
-                return partition.install(Snapshot.decode(snapshot));
+                return replica.install(Snapshot.decode(snapshot));
             }
             case Item.Durable(LogMark mark) -> replica.learnDurable(mark);
             default -> throw new IllegalStateException("A push cannot carry " + item);

@@ -2,7 +2,6 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Replica;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,9 +52,14 @@ final class Witness {
         }
         long sent = replica.sharedWith(fetch.log());
         if (sent < 0) {
-            MemorySegment snapshot = replica.snapshot().encode();
-            add(item, new Item.Install(snapshot));
-            roomBytes -= snapshot.byteSize();
+            Transfer transfer = new Transfer(fetch.lastShelf());
+            roomBytes -= transfer.send(replica, roomBytes, (body, carriedBytes) -> {
+                add(item, body);
+                return Math.toIntExact(carriedBytes);
+            });
+            if (!transfer.isDone()) {
+                return;
+            }
             sent = replica.durableNumber();
         }
         while (sent < replica.lastNumber() && roomBytes > 0) {

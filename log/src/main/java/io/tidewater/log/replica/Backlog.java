@@ -5,21 +5,23 @@ public final class Backlog {
     /** In a backlog of more records than this, indexes keep their new pages in the shared log. */
     private final long heapRecords;
 
+    private final ProducerBudget producers;
+
     /** Of records that are not durable yet. */
     private long bytes;
 
-    /** Of the snapshots that the log must keep. */
+    /** Of the snapshots and shelves that the log must keep. */
     private long snapshotBytes;
 
     /** No record in the backlog is larger. */
     private long largestRecordBytes;
 
     private long records;
-    private long producers;
     private long addedBytes;
     private long drainedBytes;
 
-    public Backlog(long heapRecords) {
+    public Backlog(long heapRecords, ProducerBudget producers) {
+        this.producers = producers;
         this.heapRecords = heapRecords;
     }
 
@@ -35,8 +37,7 @@ public final class Backlog {
         return records;
     }
 
-    /** The producers that the replicas remember. */
-    public long producers() {
+    public ProducerBudget producers() {
         return producers;
     }
 
@@ -63,7 +64,9 @@ public final class Backlog {
         private long ownBytes;
         private long ownRecords;
         private long ownSnapshotBytes;
+        private long ownShelfBytes;
         private int ownProducers;
+        private int ownShelves;
 
         private Share() {}
 
@@ -105,9 +108,12 @@ public final class Backlog {
             ownSnapshotBytes = sizeBytes;
         }
 
-        void setProducers(int count) {
-            producers += count - ownProducers;
-            ownProducers = count;
+        void setProducers(int onHeap, Shelves shelves) {
+            producers.count(onHeap - ownProducers, shelves.count() - ownShelves);
+            snapshotBytes += shelves.sizeBytes() - ownShelfBytes;
+            ownProducers = onHeap;
+            ownShelves = shelves.count();
+            ownShelfBytes = shelves.sizeBytes();
         }
     }
 }

@@ -4,29 +4,30 @@ import io.tidewater.core.Position;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The changing form of a {@link PartitionState}: what a run of records leaves behind, apart from its rows. */
 final class Ledger {
+    final Producers producers;
+
     private final int partition;
     private final LogMark from;
-    private final Map<String, Producer> producers = new LinkedHashMap<>();
     private long[] epochEnds;
     private LogMark to;
 
-    Ledger(PartitionState state) {
+    Ledger(PartitionState state, @Nullable Shelves shelves) {
+        producers = new Producers(shelves);
         partition = state.partition();
         from = state.from();
         to = state.to();
         epochEnds = state.epochEnds();
-        state.producers().forEach(producer -> producers.put(producer.producer(), new Producer(producer)));
+        state.producers().forEach(producers::add);
     }
 
     /** For a delta. */
     static Ledger startingAt(int partition, LogMark mark) {
-        return new Ledger(new PartitionState(partition, mark, mark, new long[0], List.of()));
+        return new Ledger(PartitionState.at(partition, mark), null);
     }
 
     LogMark to() {
@@ -51,13 +52,12 @@ final class Ledger {
         to = new LogMark(record.number(), record.position());
     }
 
-    int producerCount() {
-        return producers.size();
-    }
-
-    Producer copyOfProducer(String name) {
-        Producer producer = producers.get(name);
-        return producer == null ? new Producer() : new Producer(producer.toState(name));
+    void apply(PartitionState delta) {
+        PartitionState joined = new PartitionState(partition, from, to, epochEnds, List.of())
+                .followedBy(delta.withProducers(List.of()));
+        to = joined.to();
+        epochEnds = joined.epochEnds();
+        delta.producers().forEach(producers::add);
     }
 
     /** Whether a position of a closed epoch lies within what is left of that epoch. */
@@ -67,15 +67,9 @@ final class Ledger {
         return next < epochEnds.length && Position.epoch(epochEnds[next]) == Position.epoch(position);
     }
 
+    /** Without what is on the shelves. */
     PartitionState toState() {
-        return new PartitionState(
-                partition,
-                from,
-                to,
-                epochEnds,
-                producers.entrySet().stream()
-                        .map(entry -> entry.getValue().toState(entry.getKey()))
-                        .toList());
+        return new PartitionState(partition, from, to, epochEnds, producers.onHeap());
     }
 
     private void closeEpoch() {
@@ -86,6 +80,6 @@ final class Ledger {
     }
 
     private Producer producer(LogRecord.Origin origin) {
-        return producers.computeIfAbsent(origin.producer(), _ -> new Producer());
+        return producers.toChange(origin.producer());
     }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rebuilds the replicas from the shared log, in one pass. The log's oldest segments are gone, so a partition's records
- * may come before its first snapshot. One that ends up without a snapshot and all the records after it has no log here.
+ * may come before its first snapshot. One that ends up without a snapshot, its shelves and all the records after it has no log here.
  */
 public final class Replay {
     private final PartitionId id;
@@ -22,6 +22,12 @@ public final class Replay {
     private @Nullable RecordIndex index;
     private @Nullable RecordIndex moved;
     private @Nullable Ledger ledger;
+    private Shelves shelves;
+    private boolean needsShelves;
+
+    /** Those that have come ahead of their snapshot. */
+    private @Nullable Shelves arriving;
+
     private LogMark durable = LogMark.START;
     private LogMark notedDurable = LogMark.START;
     private long snapshotLocation;
@@ -30,6 +36,7 @@ public final class Replay {
     private Replay(PartitionId id, Wal wal) {
         this.id = id;
         this.wal = wal;
+        this.shelves = new Shelves(id, wal, -1);
     }
 
     public static List<Replica> run(Wal wal, Backlog backlog) {
@@ -47,6 +54,10 @@ public final class Replay {
                 }
                 case INDEX_PAGE ->
                     replayOf.apply(IndexPage.partitionOf(payload)).onIndexPage(payload, location);
+                case SHELF -> {
+                    Shelf shelf = new Shelf(payload);
+                    replayOf.apply(shelf.partition()).onShelf(shelf, location);
+                }
                 case DURABLE_NOTE -> {
                     DurableNote note = DurableNote.decode(payload);
                     replayOf.apply(note.partition()).notedDurable = note.mark();
@@ -66,7 +77,34 @@ public final class Replay {
         moved = null;
         index = extend(index, record, location);
         // Applied as the scan passes, while the pages are at hand.
-        while (ledger != null && ledger.to().recordNumber() < record.committed() && index.contains(ledger.to())) {
+        applyThrough(record.committed());
+    }
+
+    private void onShelf(Shelf shelf, long location) {
+        shelvesOf(shelf.lineage())
+                .note(shelf.low(), shelf.high(), location, (int) shelf.bytes().byteSize());
+        if (ledger != null && shelf.lineage() == shelves.lineage() && shelf.applied() > 0) {
+            // The ledger must not be behind its shelves, or records that they reflect could still be replaced.
+            applyThrough(shelf.applied());
+            ledger.producers.forgetThoseOn(shelf);
+        }
+    }
+
+    private Shelves shelvesOf(long lineage) {
+        if (lineage == shelves.lineage()) {
+            return shelves;
+        }
+        if (arriving == null || arriving.lineage() != lineage) {
+            arriving = new Shelves(id, wal, lineage);
+        }
+        return arriving;
+    }
+
+    private void applyThrough(long committed) {
+        while (ledger != null
+                && index != null
+                && ledger.to().recordNumber() < Math.min(committed, index.lastNumber())
+                && index.contains(ledger.to())) {
             long next = ledger.to().recordNumber() + 1;
             ledger.apply(new LogRecord(wal.read(index.location(next), index.sizeBytes(next))));
         }
@@ -74,7 +112,10 @@ public final class Replay {
 
     private void onSnapshot(Snapshot snapshot, long location, MemorySegment payload) {
         durable = snapshot.durable();
-        ledger = new Ledger(snapshot.state());
+        shelves = shelvesOf(snapshot.lineage());
+        needsShelves = snapshot.hasShelves();
+        arriving = null;
+        ledger = new Ledger(snapshot.state(), shelves);
         snapshotLocation = location;
         snapshotBytes = payload.byteSize();
         if (snapshot.movedRecords() != Snapshot.KEEPS_RECORDS) {
@@ -93,9 +134,13 @@ public final class Replay {
     }
 
     private void finish(Backlog backlog, List<Replica> replicas) {
-        if (index != null && ledger != null && index.contains(durable) && index.contains(ledger.to())) {
+        if (index != null
+                && ledger != null
+                && index.contains(durable)
+                && index.contains(ledger.to())
+                && (shelves.count() > 0 ? shelves.coverAll() : !needsShelves)) {
             Replica replica = new Replica(id, wal, backlog);
-            replica.reset(index, durable.recordNumber(), ledger);
+            replica.reset(index, durable.recordNumber(), ledger, shelves);
             replica.noteSnapshot(snapshotLocation, durable.recordNumber(), snapshotBytes);
             replica.raiseDurable(notedDurable);
             replicas.add(replica);

@@ -7,6 +7,8 @@ import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's log on this node. In record numbers:
@@ -29,12 +31,15 @@ public final class Replica {
     private final PartitionId id;
     private final Wal wal;
     private final Backlog.Share share;
+    private final ProducerBudget budget;
 
     RecordIndex index;
     long durable;
     long committed;
 
     private Ledger ledger;
+    private Shelves shelves;
+    private Consumer<String> shelved = _ -> {};
     private boolean hasLog;
     private long heardCommitted;
     private long uncommittedBytes;
@@ -53,7 +58,9 @@ public final class Replica {
         this.wal = wal;
         this.share = backlog.newShare();
         this.index = new RecordIndex(wal, LogMark.START);
-        this.ledger = new Ledger(PartitionState.empty(id.partition()));
+        this.budget = backlog.producers();
+        this.shelves = new Shelves(id, wal, wal.end());
+        this.ledger = new Ledger(PartitionState.empty(id.partition()), shelves);
     }
 
     public PartitionId id() {
@@ -120,13 +127,18 @@ public final class Replica {
         return ledger.survived(position);
     }
 
-    public int producerCount() {
-        return ledger.producerCount();
+    public boolean hasProducers() {
+        return producersOnHeap() > 0 || shelves.count() > 0;
     }
 
     /** A producer's committed state. */
     public Producer copyOfProducer(String name) {
-        return ledger.copyOfProducer(name);
+        return ledger.producers.copyOf(name);
+    }
+
+    /** The listener hears of each producer that leaves the heap, in place of the listener so far. */
+    public void onShelved(Consumer<String> listener) {
+        shelved = listener;
     }
 
     /** Tells readers whether this node answers for the partition. */
@@ -153,7 +165,12 @@ public final class Replica {
         return new LogRecord(wal.read(index.location(number), index.sizeBytes(number)));
     }
 
-    /** For another node, which then needs the records after {@link #durableNumber}. */
+    /** For another node: the shelf that follows the one it was sent last, or 0. Once there is none it needs the snapshot. */
+    public @Nullable ShelfCopy shelfAfter(long location) {
+        return shelves.after(location);
+    }
+
+    /** For another node that has all shelves, and then needs the records after {@link #durableNumber}. */
     public Snapshot snapshot() {
         return snapshot(0);
     }
@@ -189,21 +206,37 @@ public final class Replica {
         return true;
     }
 
-    /** Replaces the whole log with a snapshot. */
+    /** Takes one of another node's shelves, after {@link #discard}. */
+    public boolean receive(ShelfCopy shelf) {
+        boolean added = shelves.add(shelf);
+        share.setProducers(producersOnHeap(), shelves);
+        return added;
+    }
+
+    /** Starts the log from another node's snapshot, after {@link #discard} and all of that node's shelves. */
     public boolean install(Snapshot snapshot) {
-        if (!write(snapshot)) {
-            return false;
+        if (hasLog || (snapshot.hasShelves() ? !shelves.coverAll() : shelves.count() > 0)) {
+            throw new IllegalStateException("A snapshot of %s has come without its shelves".formatted(id));
         }
-        reset(
-                new RecordIndex(wal, snapshot.durable()),
-                snapshot.durable().recordNumber(),
-                new Ledger(snapshot.state()));
-        return true;
+        return install(snapshot.durable(), snapshot.state());
+    }
+
+    /** Takes the next piece of the catalog's state, after {@link #discard}. */
+    public boolean receive(PartitionState delta) {
+        ledger.apply(delta);
+        keepBudget();
+        return wal.hasSlack() || !budget.isExceeded(producersOnHeap());
+    }
+
+    /** Starts a log that holds only the pieces of the catalog's state. */
+    public boolean installReceived() {
+        return install(ledger.to(), ledger.toState());
     }
 
     /** Forgets the log. A restart may find it again, as it would on an old disk. */
     public void discard() {
-        reset(new RecordIndex(wal, LogMark.START), 0, new Ledger(PartitionState.empty(id.partition())));
+        Shelves none = new Shelves(id, wal, wal.end());
+        reset(new RecordIndex(wal, LogMark.START), 0, new Ledger(PartitionState.empty(id.partition()), none), none);
         noteSnapshot(0, 0, 0);
         hasLog = false;
         led = false;
@@ -230,6 +263,7 @@ public final class Replica {
         synchronized (this) {
             committed = through;
         }
+        keepBudget();
         publish();
     }
 
@@ -245,7 +279,7 @@ public final class Replica {
         boolean behindInSameEpoch = last.recordNumber() < mark.recordNumber()
                 && Position.epoch(last.position()) == Position.epoch(mark.position());
         long through = behindInSameEpoch ? last.recordNumber() : mark.recordNumber();
-        if (through <= durable || !(behindInSameEpoch || contains(mark))) {
+        if (!hasLog || through <= durable || !(behindInSameEpoch || contains(mark))) {
             return false;
         }
         commit(through);
@@ -284,6 +318,26 @@ public final class Replica {
         return hasLog && (snapshotSegment <= segment || liesThrough(snapshotDurable + 1, segment));
     }
 
+    int producersOnHeap() {
+        return ledger.producers.countOnHeap();
+    }
+
+    /** False if there is nothing to shelve, or no room for it. */
+    boolean shelveSome() {
+        boolean done = wal.hasSlack()
+                && ledger.producers.shelveSome(ledger.to().recordNumber(), budget.maxShelfBytes(), shelved);
+        share.setProducers(producersOnHeap(), shelves);
+        return done;
+    }
+
+    boolean hasShelfThrough(int segment) {
+        return shelves.anyThrough(segment);
+    }
+
+    boolean moveOldestShelf() {
+        return shelves.moveOldest();
+    }
+
     boolean checkpoint() {
         return write(snapshot(Snapshot.KEEPS_RECORDS));
     }
@@ -316,13 +370,14 @@ public final class Replica {
     }
 
     /** Starts from a ledger that may be ahead of the records, or behind them. */
-    void reset(RecordIndex records, long durableNumber, Ledger state) {
+    void reset(RecordIndex records, long durableNumber, Ledger state, Shelves stored) {
         synchronized (this) {
             index = records;
             durable = durableNumber;
             committed = Math.min(records.lastNumber(), state.to().recordNumber());
         }
         ledger = state;
+        shelves = stored;
         hasLog = true;
         heardCommitted = 0;
         uncommittedBytes = records.sizeBytes(committed, lastNumber());
@@ -336,6 +391,23 @@ public final class Replica {
         share.setSnapshotBytes(sizeBytes);
     }
 
+    private void keepBudget() {
+        share.setProducers(producersOnHeap(), shelves);
+        boolean room = true;
+        while (room && budget.isExceeded(producersOnHeap())) {
+            room = shelveSome();
+        }
+    }
+
+    private boolean install(LogMark durableMark, PartitionState state) {
+        if (!write(new Snapshot(id.tableId(), durableMark, state, 0, shelves.lineage(), shelves.count() > 0))) {
+            return false;
+        }
+        reset(new RecordIndex(wal, durableMark), durableMark.recordNumber(), new Ledger(state, shelves), shelves);
+        keepBudget();
+        return true;
+    }
+
     private boolean holds(LogRecord record) {
         return index.contains(new LogMark(record.number(), record.position()));
     }
@@ -345,7 +417,13 @@ public final class Replica {
     }
 
     private Snapshot snapshot(int movedRecords) {
-        return new Snapshot(id.tableId(), index.mark(durable), ledger.toState(), movedRecords);
+        return new Snapshot(
+                id.tableId(),
+                index.mark(durable),
+                ledger.toState(),
+                movedRecords,
+                shelves.lineage(),
+                shelves.count() > 0);
     }
 
     private boolean write(Snapshot snapshot) {
@@ -393,7 +471,7 @@ public final class Replica {
     }
 
     private void publish() {
-        share.setProducers(producerCount());
+        share.setProducers(producersOnHeap(), shelves);
         committedPosition = index.position(committed);
         sealableBytes = share.bytes() - uncommittedBytes;
     }

@@ -19,20 +19,18 @@ import java.util.List;
  *
  * <pre>
  * i64 table ID | i32 partition | i32 moved records | mark durable | mark applied | i32 n | n * i64 epoch end | i32 producers
+ * i64 lineage | u8 has shelves     (after the producers; not before format 3)
  * each producer: u16 n | n bytes of name | i32 generation | i64 next sequence | u8 n | n * (i64 position | i32 rows | i32 checksum)
  * each mark:     i64 record number | i64 position
  * </pre>
  *
- * @param state the whole state as of a committed record, at or after {@code durable}
+ * @param state as of a committed record, at or after {@code durable}. Its producers follow those on the shelves
  * @param movedRecords {@link #KEEPS_RECORDS}, or the number of moved records just before it, which replace all others
+ * @param lineage that of its {@link Shelves}, on the node that wrote it
  */
-public record Snapshot(long tableId, LogMark durable, PartitionState state, int movedRecords) {
+public record Snapshot(
+        long tableId, LogMark durable, PartitionState state, int movedRecords, long lineage, boolean hasShelves) {
     static final int KEEPS_RECORDS = -1;
-
-    /** The start of a log that holds only what the catalog does. */
-    public static Snapshot ofCatalog(long tableId, PartitionState state) {
-        return new Snapshot(tableId, state.to(), state, 0);
-    }
 
     public static Snapshot decode(MemorySegment bytes) {
         ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(JAVA_BYTE));
@@ -45,15 +43,12 @@ public record Snapshot(long tableId, LogMark durable, PartitionState state, int 
         Arrays.setAll(epochEnds, _ -> in.readLongLE());
         List<ProducerState> producers = new ArrayList<>();
         for (int left = in.readIntLE(); left > 0; left--) {
-            String name = in.readCharSequence(in.readUnsignedShortLE(), UTF_8).toString();
-            int generation = in.readIntLE();
-            long nextSequence = in.readLongLE();
-            long[] batches = new long[3 * in.readUnsignedByte()];
-            Arrays.setAll(batches, at -> at % 3 == 0 ? in.readLongLE() : in.readIntLE());
-            producers.add(new ProducerState(name, generation, nextSequence, batches));
+            producers.add(readProducer(in));
         }
         PartitionState state = new PartitionState(partition, LogMark.START, applied, epochEnds, producers);
-        return new Snapshot(tableId, durable, state, movedRecords);
+        return in.isReadable()
+                ? new Snapshot(tableId, durable, state, movedRecords, in.readLongLE(), in.readBoolean())
+                : new Snapshot(tableId, durable, state, movedRecords, 0, false);
     }
 
     public MemorySegment encode() {
@@ -64,16 +59,28 @@ public record Snapshot(long tableId, LogMark durable, PartitionState state, int 
         out.writeIntLE(state.epochEnds().length);
         Arrays.stream(state.epochEnds()).forEach(out::writeLongLE);
         out.writeIntLE(state.producers().size());
-        for (ProducerState producer : state.producers()) {
-            byte[] name = producer.producer().getBytes(UTF_8);
-            long[] batches = producer.batches();
-            out.writeShortLE(name.length).writeBytes(name).writeIntLE(producer.generation());
-            out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3);
-            for (int at = 0; at < batches.length; at += 3) {
-                out.writeLongLE(batches[at]).writeIntLE((int) batches[at + 1]).writeIntLE((int) batches[at + 2]);
-            }
-        }
+        state.producers().forEach(producer -> writeProducer(producer, out));
+        out.writeLongLE(lineage).writeBoolean(hasShelves);
         return MemorySegment.ofBuffer(out.nioBuffer());
+    }
+
+    static ProducerState readProducer(ByteBuf in) {
+        String name = in.readCharSequence(in.readUnsignedShortLE(), UTF_8).toString();
+        int generation = in.readIntLE();
+        long nextSequence = in.readLongLE();
+        long[] batches = new long[3 * in.readUnsignedByte()];
+        Arrays.setAll(batches, at -> at % 3 == 0 ? in.readLongLE() : in.readIntLE());
+        return new ProducerState(name, generation, nextSequence, batches);
+    }
+
+    static void writeProducer(ProducerState producer, ByteBuf out) {
+        byte[] name = producer.producer().getBytes(UTF_8);
+        long[] batches = producer.batches();
+        out.writeShortLE(name.length).writeBytes(name).writeIntLE(producer.generation());
+        out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3);
+        for (int at = 0; at < batches.length; at += 3) {
+            out.writeLongLE(batches[at]).writeIntLE((int) batches[at + 1]).writeIntLE((int) batches[at + 2]);
+        }
     }
 
     PartitionId partition() {

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Frees the oldest segments of the shared log, once more than a window of it is no longer needed. First each replica that
- * a restart would rebuild from such a segment writes a snapshot, and stragglers have their records moved.
+ * a restart would rebuild from such a segment writes a snapshot, and shelves and stragglers' records are moved.
  */
 public final class Trimmer {
     /** A replica is moved in one go, so this bounds how long the log's thread is held up. */
@@ -82,6 +82,11 @@ public final class Trimmer {
             }
         }
         for (Replica replica : replicas) {
+            while (replica.hasShelfThrough(segment)) {
+                if (wal.sizeBytes() > stopAtBytes || !replica.moveOldestShelf()) {
+                    return false;
+                }
+            }
             if (replica.restartsFrom(segment) && (wal.sizeBytes() > stopAtBytes || !replica.checkpoint())) {
                 return false;
             }

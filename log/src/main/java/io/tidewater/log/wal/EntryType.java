@@ -11,5 +11,7 @@ public enum EntryType {
     /** How far a partition is durable. Losing one does no harm. */
     DURABLE_NOTE,
     /** Where some earlier records of a partition lie. Losing one only costs memory. */
-    INDEX_PAGE
+    INDEX_PAGE,
+    /** Some of a partition's producers. It replaces earlier ones, as far as their ranges overlap. */
+    SHELF
 }

@@ -161,21 +161,6 @@ class BudgetTest {
     }
 
     @Test
-    void producersHaveABudgetAcrossPartitions() {
-        Scene scene = new Scene(4);
-        List<Boolean> refused = IntStream.range(0, 11)
-                .mapToObj(number -> scene.write(
-                                scene.world.promises.newWrite(number % 2 * 3, "p" + number, 0, 1), Level.REPLICATED)
-                        .is(ErrorCode.TOO_LARGE))
-                .toList();
-
-        assertThat(refused.indexOf(true)).isEqualTo(10);
-        assertThat(scene.write(scene.world.promises.newWrite(0, "p0", 1, 1), Level.REPLICATED)
-                        .problem())
-                .isNull();
-    }
-
-    @Test
     void aSlowOrFullFollowerDelaysNoAcknowledgment() {
         Scene scene = new Scene(1);
         scene.node(1).disk.maxSyncMillis = 2_000;

@@ -12,6 +12,11 @@ public record Calm(World world) {
 
     /** Stops the producers. After {@code plannedOnly} moves, not even an accepted row may have been lost. */
     public void checkProgress(List<SimProducer> producers, boolean plannedOnly) {
+        checkProgress(producers, plannedOnly, 0);
+    }
+
+    /** A log may take three times the state that it must keep, here that of some other producers. */
+    void checkProgress(List<SimProducer> producers, boolean plannedOnly, long otherStateBytes) {
         for (SimProducer producer : producers) {
             int before = producer.writtenBatches();
             expect("writes go on", () -> producer.writtenBatches() > before + 3);
@@ -23,7 +28,8 @@ public record Calm(World world) {
                 "all is durable",
                 () -> world.lake.durable(TABLE).stream()
                         .allMatch(state -> state.to().position() == world.promises.replicated(state.partition())));
-        long allowedBytes = world.limits.windowBytes() + 3L * world.limits.segmentBytes() + (24 << 10);
+        long allowedBytes =
+                world.limits.windowBytes() + 3L * world.limits.segmentBytes() + (24 << 10) + 3 * otherStateBytes;
         expect(
                 "every log is trimmed",
                 () -> world.nodes.stream()

@@ -6,13 +6,16 @@ import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.log.protocol.Timing;
+import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.node.Metrics;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /** A machine that runs one {@link LogNode} after another, each with a clock of its own that runs up to 2% off. */
 public final class SimNode {
@@ -195,9 +198,39 @@ public final class SimNode {
         }
 
         @Override
-        public void loadCatalog(long tableId, Consumer<List<PartitionState>> done) {
+        public void readCatalog(long tableId, StateReader reader, Consumer<Boolean> done) {
             List<PartitionState> states = world.lake.isDown() ? null : world.lake.durable(tableId);
-            scheduler.after(scheduler.between(5, 100), () -> step(() -> done.accept(states)));
+            scheduler.after(
+                    scheduler.between(5, 100),
+                    () -> step(() -> {
+                        if (states == null
+                                || !reader.onEnds(
+                                        states.stream().map(PartitionState::to).toList())) {
+                            done.accept(states != null);
+                        } else {
+                            readOn(
+                                    states.stream()
+                                            .flatMap(state -> state.pieces(4).stream())
+                                            .gather(Gatherers.windowFixed(states.size()))
+                                            .iterator(),
+                                    reader,
+                                    done);
+                        }
+                    }));
+        }
+
+        private void readOn(Iterator<List<PartitionState>> pieces, StateReader reader, Consumer<Boolean> done) {
+            scheduler.after(
+                    scheduler.between(0, 3),
+                    () -> step(() -> {
+                        if (pieces.hasNext() && world.lake.isDown()) {
+                            done.accept(false);
+                        } else if (pieces.hasNext() && reader.onDeltas(pieces.next())) {
+                            readOn(pieces, reader, done);
+                        } else {
+                            done.accept(true);
+                        }
+                    }));
         }
 
         @Override

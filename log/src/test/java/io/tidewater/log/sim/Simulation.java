@@ -37,13 +37,16 @@ public final class Simulation {
         List<SimProducer> producers = IntStream.range(0, scheduler.between(1, 5))
                 .mapToObj(number -> new SimProducer(world, "p" + number, maxRows))
                 .toList();
+        PassingProducers passing = new PassingProducers(world);
         boolean plannedOnly = scheduler.chance(0.1);
         Faults faults = new Faults(world, plannedOnly);
         scheduler.runFor(FAULT_MILLIS);
         faults.stop();
         lake.seals = _ -> true;
         lake.maxSealBytes = Integer.MAX_VALUE;
-        new Calm(world).checkProgress(producers, plannedOnly);
+        passing.stopped = true;
+        new Calm(world).checkProgress(producers, plannedOnly, passing.stateBytes());
+        passing.checkNoneIsForgotten();
         return scheduler.fingerprint();
     }
 }

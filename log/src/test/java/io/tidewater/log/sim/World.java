@@ -48,7 +48,7 @@ public final class World {
         Limits limits = new Limits(
                 scheduler.oneOf(List.of(32L << 10, 1L << 20)),
                 100_000,
-                100,
+                scheduler.oneOf(List.of(0, 3, 100)),
                 scheduler.oneOf(List.of(8L << 10, 1L << 20)),
                 scheduler.oneOf(List.of(0L, 16L << 10)),
                 1 << 20,

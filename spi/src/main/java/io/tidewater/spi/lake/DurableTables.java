@@ -1,8 +1,10 @@
 package io.tidewater.spi.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.ArrayList;
 import java.util.List;
 
 /** What the controller and the log need from the store. Calls block, and fail with UNAVAILABLE at the deadline. */
@@ -18,6 +20,24 @@ public interface DurableTables {
     /** Closes a dropped table to commits, and deletes its objects once no query uses them. It is safe to repeat. */
     void drop(long tableId, Deadline deadline);
 
-    /** By partition, the whole durable state, with every commit made before this call. */
-    List<PartitionState> loadState(long tableId, Deadline deadline);
+    /** By partition, the durable end, with every commit made before this call. */
+    default List<LogMark> durableEnds(long tableId, Deadline deadline) {
+        List<LogMark> found = new ArrayList<>();
+        readState(tableId, deadline.remainingMillis(), new StateReader() {
+            @Override
+            public boolean onEnds(List<LogMark> ends) {
+                found.addAll(ends);
+                return false;
+            }
+
+            @Override
+            public boolean onDeltas(List<PartitionState> deltas) {
+                return false;
+            }
+        });
+        return found;
+    }
+
+    /** Reads the durable state, with every commit made before this call. The timeout is for each step. */
+    void readState(long tableId, long timeoutMillis, StateReader reader);
 }

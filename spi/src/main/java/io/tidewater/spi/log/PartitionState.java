@@ -1,5 +1,6 @@
 package io.tidewater.spi.log;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +16,26 @@ import java.util.Map;
  */
 public record PartitionState(int partition, LogMark from, LogMark to, long[] epochEnds, List<ProducerState> producers) {
     public static PartitionState empty(int partition) {
-        return new PartitionState(partition, LogMark.START, LogMark.START, new long[0], List.of());
+        return at(partition, LogMark.START);
+    }
+
+    /** A delta that changes nothing. */
+    public static PartitionState at(int partition, LogMark mark) {
+        return new PartitionState(partition, mark, mark, new long[0], List.of());
+    }
+
+    public PartitionState withProducers(List<ProducerState> others) {
+        return new PartitionState(partition, from, to, epochEnds, others);
+    }
+
+    /** Deltas that add up to this one. All but the first only bring more producers. */
+    public List<PartitionState> pieces(int maxProducers) {
+        List<PartitionState> pieces = new ArrayList<>();
+        for (int first = 0; first == 0 || first < producers.size(); first += maxProducers) {
+            pieces.add((first == 0 ? this : at(partition, to))
+                    .withProducers(producers.subList(first, Math.min(first + maxProducers, producers.size()))));
+        }
+        return pieces;
     }
 
     public PartitionState followedBy(PartitionState delta) {

@@ -1,0 +1,62 @@
+package io.tidewater.log.replica;
+
+import java.util.Collection;
+import java.util.Comparator;
+
+/** How much heap a node's producers may take. Owned by the log's thread. */
+public final class ProducerBudget {
+    /** A snapshot holds those on the heap, and must fit in one message at up to 850 bytes for each. */
+    private static final int MAX_FOR_ONE_REPLICA = 65_536;
+
+    /** Writing more shelves than this in one step would show in acknowledgments. */
+    private static final int SHELVES_PER_STEP = 32;
+
+    private final long maxOnHeap;
+    private final long shelfBytes;
+    private long onHeap;
+    private long shelves;
+
+    public ProducerBudget(long maxOnHeap, long shelfBytes) {
+        this.maxOnHeap = maxOnHeap;
+        this.shelfBytes = shelfBytes;
+    }
+
+    public long onHeap() {
+        return onHeap;
+    }
+
+    /**
+     * Makes room ahead of need, at the cost of the replica that holds the most. Otherwise producers that are long gone would
+     * keep the budget, and the replicas that are being written would shelve on every commit.
+     */
+    public void step(Collection<Replica> replicas) {
+        if (isCrowded()) {
+            replicas.stream()
+                    .max(Comparator.comparingInt(Replica::producersOnHeap))
+                    .ifPresent(largest -> {
+                        int left = SHELVES_PER_STEP;
+                        while (left > 0 && isCrowded() && largest.shelveSome()) {
+                            left--;
+                        }
+                    });
+        }
+    }
+
+    boolean isExceeded(int inOneReplica) {
+        return onHeap > maxOnHeap || inOneReplica > MAX_FOR_ONE_REPLICA;
+    }
+
+    /** Each shelf takes about 150 bytes of heap. So the more there are, the larger they get before they split. */
+    long maxShelfBytes() {
+        return shelfBytes << Math.min(10, shelves / Math.max(1_024, maxOnHeap / 4));
+    }
+
+    void count(int moreOnHeap, int moreShelves) {
+        onHeap += moreOnHeap;
+        shelves += moreShelves;
+    }
+
+    private boolean isCrowded() {
+        return onHeap > maxOnHeap - maxOnHeap / 8;
+    }
+}
