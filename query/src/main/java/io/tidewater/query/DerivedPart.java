@@ -6,7 +6,6 @@ import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.search.IndexReads;
-import io.tidewater.derived.search.SearchFunctions;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.engine.Engine;
@@ -38,9 +37,8 @@ final class DerivedPart implements AutoCloseable {
                         .toList());
     }
 
-    /** It registers the search functions with the engine, and does not wait for other nodes. */
+    /** It does not wait for other nodes. */
     static DerivedPart start(Neighbours parts, ViewCompiler compiler) {
-        SearchFunctions.ALL.forEach(parts.engine()::register);
         DerivedPart part = new DerivedPart(parts, compiler);
         part.stages.start();
         return part;

@@ -19,7 +19,6 @@ import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.stage.DerivedStages;
-import io.tidewater.sql.plan.Confinement;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
@@ -56,7 +55,6 @@ public final class QueryPart implements AutoCloseable {
             RowWriter writer,
             List<SystemTable> systemTables) {
         Engine engine = enginePart.engine();
-        Confinement.prepare(engine);
         Catalog forScans = catalog;
         Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);

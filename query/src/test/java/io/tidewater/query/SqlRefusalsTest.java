@@ -21,7 +21,6 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.stage.Cuts;
-import io.tidewater.sql.plan.Confinement;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
 import java.io.IOException;
@@ -58,7 +57,6 @@ class SqlRefusalsTest {
         file = Files.writeString(directory.resolve("private.csv"), "word\nswordfish\n");
         node = new LoopbackNode("n1", directory, Map.of("query.long_concurrency", "1", "query.small_table_rows", "0"));
         engine = new DuckEngine(node.context());
-        Confinement.prepare(engine);
         TableModel table = new TableModel(Readings.table(1, 0, List.of(Readings.TOTAL), List.of()), List.of("n1"));
         table.setMember("n1", Member.State.UP);
         table.write(0, Readings.randomBatch(new Random(1), 100));
@@ -151,20 +149,6 @@ class SqlRefusalsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '#', commentCharacter = '@', quoteCharacter = '`', textBlock = """
-            SELECT repeat('x', 100000000)                                          # repeat would make
-            SELECT repeat(repeat('x', 10000), 10000)                               # repeat would make
-            SELECT max(lpad(note, 1000000, 'x')) FROM readings                     # lpad would make
-            SELECT len(range(10000000))                                            # call it in FROM
-            SELECT len(range(TIMESTAMP '2020-01-01', '2021-01-01'::DATE, INTERVAL 1 SECOND)) # call it in FROM
-            SELECT list_resize([1], 10000000)                                      # list_resize would make
-            SELECT printf('%10000000d', 1)                                         # fixed widths
-            SELECT format('{:{}}', 1, 10000000)                                    # fixed widths
-            SELECT replace(repeat('x', 10000), 'x', repeat('x', 10000))            # replace could make
-            SELECT levenshtein(repeat('x', 10000), repeat('y', 10000))             # lengths multiply
-            WITH RECURSIVE r(s, n) AS (SELECT 'x', 1 UNION ALL SELECT s || s, n + 1 FROM r WHERE n < 25) FROM r # || would make
-            SELECT bin(bin(bin(repeat('x', 100000))))                              # bin would make
-            SELECT list_reduce(list_resize(['x'], 40, 'x'), lambda a, b: hex(a))    # list_reduce would make
-            SELECT repeat('a', 30000000) LIKE '%' || repeat('a', 100000) || '_b'   # lengths multiply
             UPDATE readings SET wh = 0                                             # only ever appended
             DELETE FROM readings                                                   # only ever appended
             SELECT 1; SELECT 2                                                     # exactly one statement
@@ -229,10 +213,16 @@ class SqlRefusalsTest {
 
     @Test
     @EnabledOnOs(OS.LINUX)
-    void lambdasThatOutgrowTheNodeAreStopped() {
-        String squares = "list_transform(range(30000), lambda x: list_transform(range(30000), lambda y: x * y))";
-
-        assertThat(refusal("SELECT len(" + squares + ")", Access.ALL)).hasMessageContaining("more memory");
+    void valuesThatOutgrowTheEngineAreRefusedForGood() {
+        for (String statement : List.of(
+                "SELECT repeat('x', 100000000)",
+                "SELECT max(lpad(note, 1000000000, 'x')) FROM readings",
+                "SELECT " + "hex(".repeat(40) + "'x'" + ")".repeat(40),
+                "SELECT len(list_transform(range(30000), lambda x: list_transform(range(30000), lambda y: x * y)))")) {
+            assertThat(refusal(statement, Access.ALL).code()).as(statement).isEqualTo(ErrorCode.TOO_LARGE);
+        }
+        assertThat(rows("SELECT levenshtein(repeat('x', 3000), repeat('y', 3000))", Access.ALL))
+                .hasToString("[[3000]]");
     }
 
     @Test
@@ -249,8 +239,6 @@ class SqlRefusalsTest {
                         Access.ALL))
                 .hasMessageContaining("nested too deeply");
         assertThat(refusal("SELECT " + "nullif(".repeat(18) + "1" + ", 2)".repeat(18), Access.ALL))
-                .hasMessageContaining("nested too deeply");
-        assertThat(refusal("SELECT " + "hex(".repeat(40) + "'x'" + ")".repeat(40), Access.ALL))
                 .hasMessageContaining("nested too deeply");
         assertThat(refusal("SELECT 1" + " ".repeat(1 << 20), Access.ALL).code()).isEqualTo(ErrorCode.TOO_LARGE);
         assertThat(refusal("SELECT 1 IN (" + "1,".repeat(120_000) + "1)", Access.ALL)

@@ -10,15 +10,16 @@ import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** The SQL functions of a text, a search and perhaps a stemming. They need no index, and give NULL if an argument is NULL. */
-public final class SearchFunctions {
-    public static final List<ScalarFunction> ALL = Stream.of(2, 3)
-            .flatMap(arity -> Stream.of(
-                    function("matches", arity, ColumnType.BOOLEAN, Search::matches),
-                    function("score", arity, ColumnType.DOUBLE, Search::score),
-                    function("snippet", arity, ColumnType.TEXT, Search::snippet)))
-            .toList();
-
-    private SearchFunctions() {}
+public final class SearchFunctions implements ScalarFunction.Library {
+    @Override
+    public List<ScalarFunction> functions() {
+        return Stream.of(2, 3)
+                .flatMap(arity -> Stream.of(
+                        function("matches", arity, ColumnType.BOOLEAN, Search::matches),
+                        function("score", arity, ColumnType.DOUBLE, Search::score),
+                        function("snippet", arity, ColumnType.TEXT, Search::snippet)))
+                .toList();
+    }
 
     private static ScalarFunction function(
             String name, int arity, ColumnType result, BiFunction<Search, String, Object> body) {

@@ -4,10 +4,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
+import io.tidewater.scan.engine.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,57 +19,46 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The inputs of one running statement: for each name, the SELECT that stands for it, and the rows behind those. */
 final class Bindings {
-    private final Map<String, String> selects = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final Map<String, Integer> plainSlots = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private static final AtomicLong RANGE_HANDLES = new AtomicLong();
+
+    private final Map<String, Request.Relation> relations = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final List<RowSource> sources = new ArrayList<>();
-    private final List<Long> rangeHandles = new ArrayList<>();
+    private final List<Request.Ranges> ranges = new ArrayList<>();
     private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
     private final ReadWriteLock access = new ReentrantReadWriteLock();
     private boolean readsFiles;
+    private boolean hasSpentStream;
     private volatile boolean revoked;
 
     Bindings(Map<String, Input> inputs) {
         inputs.forEach((name, input) -> {
             int slot = sources.size();
-            selects.put(name, select(name, input));
-            if (sources.size() > slot && standsAlone(input, sources.get(slot))) {
-                plainSlots.put(name, slot);
-            }
+            String select = select(name, input);
+            boolean isPlain = sources.size() > slot && standsAlone(input, sources.get(slot));
+            relations.put(name, new Request.Relation(name, select, isPlain ? slot : -1));
         });
     }
 
-    @Nullable
-    String selectFor(String name) {
-        return selects.get(name);
-    }
-
-    /** The source that is the whole input, whose SELECT therefore need not be parsed, if there is one. */
-    @Nullable
-    Integer plainSlotFor(String name) {
-        return plainSlots.get(name);
-    }
-
-    /** A plain source's columns have their own names, and any other's are numbered. */
-    String columnName(int slot, int column) {
-        return plainSlots.containsValue(slot)
-                ? source(slot).columns().get(column).name()
-                : "c" + column;
-    }
-
-    /** Equal wherever one prepared statement can serve, or null if it names files, which will not come again. */
-    @Nullable
-    Object keyOf(String sql) {
-        return readsFiles
-                ? null
-                : List.of(sql, selects, sources.stream().map(RowSource::columns).toList());
+    Request request(boolean describes, String sql, ColumnBatch parameters) {
+        return new Request(
+                describes,
+                sql,
+                parameters,
+                List.copyOf(relations.values()),
+                sources.stream()
+                        .map(source -> new Request.Source(source.columns(), source.estimatedRows(), source.isAtHand()))
+                        .toList(),
+                ranges,
+                readsFiles);
     }
 
     RowSource source(int slot) {
@@ -75,32 +66,31 @@ final class Bindings {
     }
 
     /** Runs code that reads the inputs' memory, unless that has been taken back. */
-    void whileValid(Runnable reading) {
+    <T> T whileValid(Supplier<T> reading) {
         access.readLock().lock();
         try {
             if (revoked) {
                 throw QueryErrors.cancelled();
             }
-            reading.run();
+            return reading.get();
         } finally {
             access.readLock().unlock();
         }
     }
 
-    /** After this, DuckDB reads no batch of the inputs, even if it has not yet noticed that it was interrupted. */
+    /** Ends the scans so far, and tells whether the inputs can be read again from their start. */
+    boolean rewind() {
+        closeStreams();
+        return !hasSpentStream;
+    }
+
+    /** After this, no batch of the inputs is read. */
     void revoke() {
         revoked = true;
         closeStreams();
+        // Waits for the read in progress.
         access.writeLock().lock();
-        try {
-            rangeHandles.forEach(RangeFunction::release);
-        } finally {
-            access.writeLock().unlock();
-        }
-    }
-
-    boolean isRevoked() {
-        return revoked;
+        access.writeLock().unlock();
     }
 
     private static boolean standsAlone(Input input, RowSource source) {
@@ -109,7 +99,7 @@ final class Bindings {
         return !(input instanceof Input.TableRows rows
                         && (rows.floor() != null || !rows.files().isEmpty()))
                 && source.columns().stream()
-                        .allMatch(column -> DuckTypes.isCarriedAsItself(column) && names.add(column.name()));
+                        .allMatch(column -> Carriers.isCarriedAsItself(column) && names.add(column.name()));
     }
 
     private void closeStreams() {
@@ -130,6 +120,7 @@ final class Bindings {
                         throw new TidewaterException(
                                 ErrorCode.INTERNAL, "Input %s is a stream, and was scanned twice".formatted(name));
                     }
+                    hasSpentStream = true;
                     return own(stream);
                 }));
             }
@@ -151,10 +142,10 @@ final class Bindings {
         return "SELECT %s FROM %s(%d)"
                 .formatted(
                         IntStream.range(0, columns.size())
-                                .mapToObj(index -> DuckTypes.fromCarrier("c" + index, columns.get(index)) + " AS "
+                                .mapToObj(index -> Carriers.fromCarrier("c" + index, columns.get(index)) + " AS "
                                         + Identifiers.quote(columns.get(index).name()))
                                 .collect(joining(", ")),
-                        InputFunction.NAME,
+                        Request.ROWS_FUNCTION,
                         sources.size() - 1);
     }
 
@@ -183,12 +174,12 @@ final class Bindings {
         List<Column> read = columns;
         List<String> conditions = new ArrayList<>();
         if (files.only() != null) {
-            rangeHandles.add(RangeFunction.hold(files.only()));
+            ranges.add(new Request.Ranges(RANGE_HANDLES.incrementAndGet(), files.only()));
             read = with(with(columns, Column.PARTITION), Column.POSITION);
             conditions.add("%s(%d, %s, %s)"
                     .formatted(
-                            RangeFunction.NAME,
-                            rangeHandles.getLast(),
+                            Request.RANGES_FUNCTION,
+                            ranges.getLast().handle(),
                             inFile(Column.PARTITION),
                             inFile(Column.POSITION)));
         }

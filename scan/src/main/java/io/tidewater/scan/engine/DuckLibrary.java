@@ -2,10 +2,6 @@ package io.tidewater.scan.engine;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SymbolLookup;
 import java.net.JarURLConnection;
 import java.net.URL;
 import java.nio.channels.FileChannel;
@@ -14,29 +10,21 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.jar.JarEntry;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Loads the native library in DuckDB's JDBC jar, once for each process. The unpacked copy serves later starts. */
+/** Unpacks the native library in DuckDB's JDBC jar. The copy serves later starts, and all nodes in this process. */
 final class DuckLibrary {
-    private static @Nullable SymbolLookup symbols;
+    private static @Nullable Path checked;
 
     private DuckLibrary() {}
 
-    static synchronized void load(Path directory) {
-        if (symbols == null) {
-            try {
-                symbols = SymbolLookup.libraryLookup(unpack(directory), Arena.global());
-            } catch (IOException e) {
-                throw new UncheckedIOException("Cannot unpack DuckDB into " + directory, e);
-            }
+    static synchronized Path unpacked(Path directory) throws IOException {
+        if (checked == null || !Files.exists(checked)) {
+            checked = unpack(directory);
         }
-    }
-
-    static synchronized MemorySegment find(String name) {
-        return Objects.requireNonNull(symbols, "DuckDB is not loaded").findOrThrow(name);
+        return checked;
     }
 
     private static Path unpack(Path directory) throws IOException {

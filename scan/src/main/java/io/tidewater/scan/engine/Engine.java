@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * Runs SQL on this node. Any thread may call, virtual ones too, and calls block. The time zone is UTC.
  *
- * <p>Every failure is a {@code TidewaterException}: INVALID_SQL with DuckDB's message, OVERLOADED or TOO_LARGE when
- * memory or spill space runs out, TIMEOUT at the deadline, or whatever an input or a function threw.
+ * <p>Every failure is a {@code TidewaterException}: INVALID_SQL with DuckDB's message, TOO_LARGE for a statement that
+ * cannot fit in memory or spill space, OVERLOADED for one that did not fit beside others, UNAVAILABLE for one that was
+ * lost with the engine and could not be run again, TIMEOUT at the deadline, or whatever an input or a function threw.
  */
 public interface Engine {
     /**
@@ -48,7 +49,4 @@ public interface Engine {
 
     /** An empty spool, for one thread to fill. */
     Spool newSpool(List<ResultColumn> columns);
-
-    /** Makes a function known to all later statements. */
-    void register(ScalarFunction function);
 }

@@ -16,6 +16,7 @@ public final class EnginePart implements AutoCloseable {
 
     private EnginePart(NodeContext node, FileCache cache) {
         engine = new DuckEngine(node);
+        engine.warmUp();
         parquetFiles = new TableFiles(cache::scratchFile, node.memoryBytes());
     }
 

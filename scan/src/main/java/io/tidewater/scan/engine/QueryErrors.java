@@ -21,6 +21,10 @@ public final class QueryErrors {
         return of(ErrorCode.UNAVAILABLE, "The query was cancelled");
     }
 
+    static TidewaterException stopping() {
+        return of(ErrorCode.UNAVAILABLE, "This node is stopping");
+    }
+
     public static TidewaterException timedOut() {
         return of(ErrorCode.TIMEOUT, "The query did not finish in time");
     }

@@ -1,6 +1,7 @@
 package io.tidewater.scan.engine;
 
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
@@ -14,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields the columns' field IDs, or null if batches match the columns by order
  * @param estimatedRows for the optimizer
+ * @param isAtHand whether reading them never blocks
  */
-record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estimatedRows, Supplier<Pieces> open) {
+record RowSource(
+        List<ResultColumn> columns,
+        int @Nullable [] fields,
+        long estimatedRows,
+        boolean isAtHand,
+        Supplier<Pieces> open) {
     static final long STREAM_ROWS_GUESS = 1_000_000;
 
     /** One pass over the rows. */
@@ -27,14 +34,14 @@ record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estim
 
     static RowSource of(List<ResultColumn> columns, List<ColumnBatch> batches) {
         return new RowSource(
-                columns, null, batches.stream().mapToLong(ColumnBatch::rowCount).sum(), () -> {
+                columns, null, batches.stream().mapToLong(ColumnBatch::rowCount).sum(), true, () -> {
                     Iterator<ColumnBatch> rest = batches.iterator();
                     return () -> rest.hasNext() ? whole(rest.next()) : null;
                 });
     }
 
     static RowSource streaming(List<ResultColumn> columns, long estimatedRows, Supplier<BatchStream> open) {
-        return new RowSource(columns, null, estimatedRows, () -> {
+        return new RowSource(columns, null, estimatedRows, false, () -> {
             BatchStream stream = open.get();
             return () -> {
                 ColumnBatch batch = stream.next();
@@ -48,26 +55,31 @@ record RowSource(List<ResultColumn> columns, int @Nullable [] fields, long estim
                 Results.columnsOf(columns),
                 columns.stream().mapToInt(Column::fieldId).toArray(),
                 batches.stream().mapToLong(HotBatch::rowCount).sum(),
+                true,
                 () -> {
                     Iterator<HotBatch> rest = batches.iterator();
                     return () -> rest.hasNext() ? rest.next() : null;
                 });
     }
 
-    /** Copies rows of a piece into the vector of one column. */
-    void copy(int column, HotBatch piece, int from, int count, VectorWriter out, int at) {
+    /** Copies rows of one column of a piece, widening them if they were written under another schema version. */
+    void copy(int column, HotBatch piece, int from, int count, ColumnBuilder out) {
         if (fields == null) {
-            out.copy(piece.batch().column(column), from, count, at);
+            out.addRows(piece.batch().column(column), from, from + count);
         } else if (fields[column] == Column.PARTITION.fieldId()) {
-            out.fillInts(piece.partition(), count, at);
+            for (int row = 0; row < count; row++) {
+                out.addInt(piece.partition());
+            }
         } else if (fields[column] == Column.POSITION.fieldId()) {
-            out.fillSequence(piece.firstPosition() + from, count, at);
+            for (int row = from; row < from + count; row++) {
+                out.addLong(piece.firstPosition() + row);
+            }
         } else {
             int index = piece.batch().indexOf(fields[column]);
             if (index < 0) {
-                out.fillNulls(count, at);
+                out.addNulls(count);
             } else {
-                out.copy(piece.batch().column(index), from, count, at);
+                out.addRows(piece.batch().column(index), from, from + count);
             }
         }
     }

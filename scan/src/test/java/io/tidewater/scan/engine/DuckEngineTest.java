@@ -125,7 +125,9 @@ class DuckEngineTest {
         Engine.Description description = engine.describe(
                 new Statement("SELECT id, list(id) FROM t WHERE id = $2 GROUP BY 1", List.of(), Map.of("t", stub)),
                 soon());
-        assertThat(description.parameters()).map(ResultColumn::sqlType).containsExactly("TEXT", "BIGINT");
+        assertThat(description.parameters())
+                .map(ResultColumn::sqlType)
+                .containsExactly(ResultColumn.UNKNOWN_TYPE, "BIGINT");
         assertThat(description.columns()).map(ResultColumn::sqlType).containsExactly("BIGINT", "BIGINT[]");
     }
 
@@ -180,15 +182,6 @@ class DuckEngineTest {
 
     @Test
     void javaFunctionsSeeNullsAndKeepTheirErrorCodes() {
-        engine.register(new ScalarFunction("shout", List.of(ColumnType.TEXT), ColumnType.TEXT, (arguments, results) -> {
-            for (int row = 0; row < arguments.rowCount(); row++) {
-                Object text = arguments.column(0).valueAt(row);
-                if ("no".equals(text)) {
-                    throw new TidewaterException(ErrorCode.FORBIDDEN, "Not that");
-                }
-                results.add(text == null ? null : text + "!");
-            }
-        }));
         assertThat(rows("SELECT shout(x) FROM (VALUES ('hey'), (NULL)) v(x)", Map.of()))
                 .containsExactly(List.of("hey!"), Arrays.asList((Object) null));
         assertThat(failureOf(() -> rows("SELECT shout('no')", Map.of())).code()).isEqualTo(ErrorCode.FORBIDDEN);
@@ -235,7 +228,7 @@ class DuckEngineTest {
                 .isEqualTo(ErrorCode.TOO_LARGE);
         assertThat(failureOf(() -> rows("SELECT len(list(range)) FROM range(200000000)", Map.of()))
                         .code())
-                .isEqualTo(ErrorCode.OVERLOADED);
+                .isEqualTo(ErrorCode.TOO_LARGE);
         assertThat(rows("SELECT 1" + "+1".repeat(300), Map.of())).containsExactly(List.of(301));
     }
 

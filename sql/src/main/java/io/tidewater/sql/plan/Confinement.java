@@ -1,12 +1,10 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.scan.engine.Engine;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
 import io.tidewater.sql.tree.Expr.Parameter;
 import io.tidewater.sql.tree.Item;
-import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
@@ -17,7 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Lets a query call listed functions alone, bounds those that can blow up, and gives it one reading of the clock. */
+/** Lets a query call listed functions alone, and gives it one reading of the clock. */
 public final class Confinement {
     private static final Expr TODAY = Cast.of(Parameter.NOW, "DATE");
     private static final Expr LOCAL_TIMESTAMP = Cast.of(Parameter.NOW, "TIMESTAMP");
@@ -45,11 +43,6 @@ public final class Confinement {
             Set.of("list_aggregate", "list_aggr", "array_aggregate", "array_aggr");
 
     private Confinement() {}
-
-    /** Gives an engine what confined SQL needs. Call it once, before any statement or view runs there. */
-    public static void prepare(Engine engine) {
-        engine.register(SizeGuards.CHECK);
-    }
 
     /** Whether a bare word of this name reads the clock, so that no column may have it. */
     public static boolean isClockWord(String name) {
@@ -94,8 +87,6 @@ public final class Confinement {
                 yield window;
             }
             case Call call -> confineCall(call);
-            case Expr.Operation(Operator operator, List<Expr> operands)
-            when operator == Operator.LAMBDA -> SizeGuards.guardLambda(operands.getFirst(), operands.getLast());
             default -> expr;
         };
     }
@@ -117,7 +108,7 @@ public final class Confinement {
             return call;
         }
         checkFunction(call);
-        return SizeGuards.guard(call);
+        return call;
     }
 
     private static void checkFunction(Call call) {

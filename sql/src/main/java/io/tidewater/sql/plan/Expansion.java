@@ -12,8 +12,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Refuses a short statement that would grow huge as it is bound. Macros, size checks and select aliases all copy an
- * expression, so nesting them doubles it at each level, in memory that no limit covers.
+ * Refuses a short statement that would grow huge as it is bound. Macros and select aliases copy an
+ * expression, so nesting them doubles it at each level. The planner expands aliases in the node's own heap.
  */
 final class Expansion {
     private static final long MAX_NODES = 2_000_000;
@@ -52,8 +52,7 @@ final class Expansion {
         for (Expr child : expr.children()) {
             nodes += nodes(child);
         }
-        if (expr instanceof Expr.Call call
-                && (COPYING.contains(call.name()) || !SizeGuards.guard(call).equals(call))) {
+        if (expr instanceof Expr.Call call && COPYING.contains(call.name())) {
             nodes *= 3;
         }
         if (nodes > MAX_NODES) {

@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.scan.engine.Checkpoint;
 import io.tidewater.sql.tree.Expr;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,10 +42,7 @@ final class Functions {
     /** Whether the value depends on one row alone, so that any node may compute it, any number of times. */
     static boolean isPerRow(Expr expr) {
         return expr.nodes().allMatch(node -> switch (node) {
-            case Expr.Call call ->
-                is(call, Kind.SCALAR)
-                        || call.name().equals(SizeGuards.CHECK.name())
-                        || call.name().equals(Checkpoint.NAME);
+            case Expr.Call call -> is(call, Kind.SCALAR);
             case Expr.Window _, Expr.Subquery _, Expr.Star _, Expr.Positional _ -> false;
             default -> true;
         });

@@ -1,34 +1,37 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.RangeLookup;
+import io.tidewater.scan.engine.wire.Request;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The SQL function {@code (handle, _partition, _position)} that tells whether a row lies in a set of ranges. Spelling out
  * thousands of ranges in SQL would take longer to parse than most scans take to run.
  */
 final class RangeFunction {
-    static final String NAME = "tidewater_in_ranges";
-    private static final Handles<RangeLookup> RANGES = new Handles<>();
+    private static final Map<Long, RangeLookup> RANGES = new ConcurrentHashMap<>();
 
     private RangeFunction() {}
 
-    static long hold(PositionRanges ranges) {
-        return RANGES.hold(new RangeLookup(ranges));
+    static void hold(Request.Ranges ranges) {
+        RANGES.put(ranges.handle(), new RangeLookup(ranges.positions()));
     }
 
-    static void release(long handle) {
-        RANGES.release(handle);
+    static void release(Request.Ranges ranges) {
+        RANGES.remove(ranges.handle());
     }
 
     static void register(long connection, Arena arena) {
         JavaFunctions.register(
                 connection,
-                NAME,
+                Request.RANGES_FUNCTION,
                 List.of(ColumnType.BIGINT, ColumnType.INTEGER, ColumnType.BIGINT),
                 ColumnType.BOOLEAN,
                 (_, chunk, output) -> apply(chunk, output),
@@ -40,7 +43,7 @@ final class RangeFunction {
         if (rows == 0) {
             return;
         }
-        RangeLookup ranges = RANGES.get(Duck.MEMORY.get(ColumnBatch.LONG, data(chunk, 0)));
+        RangeLookup ranges = Objects.requireNonNull(RANGES.get(Duck.MEMORY.get(ColumnBatch.LONG, data(chunk, 0))));
         long partitions = data(chunk, 1);
         long positions = data(chunk, 2);
         long results = Duck.VECTOR_GET_DATA.call(output);

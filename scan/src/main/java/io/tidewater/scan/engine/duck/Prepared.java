@@ -1,4 +1,4 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -177,7 +177,7 @@ final class Prepared implements AutoCloseable {
                 throw new TidewaterException(
                         ErrorCode.INVALID_SQL, "No value was given for parameter $%d".formatted(number));
             }
-            long value = Parameters.toDuck(parameters.column(number - 1), arena);
+            long value = DuckValues.create(parameters.column(number - 1), arena);
             boolean refused = value == 0 || Duck.failed(Duck.BIND_VALUE.call(handle, index, value));
             Duck.DESTROY_VALUE.destroy(value);
             if (refused) {

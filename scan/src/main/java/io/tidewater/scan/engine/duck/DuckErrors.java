@@ -1,17 +1,15 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.QueryErrors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives DuckDB's messages their error codes, and carries Java's failures through DuckDB with theirs. */
 final class DuckErrors {
-    private static final Logger LOG = LoggerFactory.getLogger(DuckErrors.class);
-
     /** Random, so that no text in a user's query can pass for a carried failure. */
     private static final String MARK =
             Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -20,12 +18,18 @@ final class DuckErrors {
 
     private DuckErrors() {}
 
-    /** The message under which a callback's failure comes back to {@link #of}. */
-    static String carry(Throwable failure) {
+    /** Gives any failure a code, and logs one that is a bug. */
+    static TidewaterException known(Throwable failure) {
         TidewaterException known = TidewaterException.from(failure);
         if (known.code() == ErrorCode.INTERNAL) {
-            LOG.error("A call from DuckDB failed", failure);
+            LoggerFactory.getLogger(DuckErrors.class).error("A statement failed", failure);
         }
+        return known;
+    }
+
+    /** The message under which a callback's failure comes back to {@link #of}. */
+    static String carry(Throwable failure) {
+        TidewaterException known = known(failure);
         return MARK + known.code() + ":" + String.valueOf(known.getMessage()).replace('\0', ' ') + MARK;
     }
 
@@ -39,7 +43,7 @@ final class DuckErrors {
             return message.contains("max_temp_directory_size")
                     ? QueryErrors.of(
                             ErrorCode.TOO_LARGE, "The query needs more spill space than this node has. " + firstLine)
-                    : QueryErrors.of(ErrorCode.OVERLOADED, "The query needs more memory than is free. " + firstLine);
+                    : QueryErrors.of(ErrorCode.OVERLOADED, firstLine);
         }
         if (message.startsWith("IO Error")) {
             return QueryErrors.of(ErrorCode.UNAVAILABLE, firstLine);

@@ -1,4 +1,4 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.stream.Collectors.joining;
@@ -7,13 +7,17 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.scan.engine.Carriers;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Parameters;
+import io.tidewater.scan.engine.Results;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,13 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class Session implements AutoCloseable {
     private static final int MAX_PREPARED = 32;
     private static final int MAX_KEPT_SQL_CHARS = 16_384;
-    private static final Bindings NO_INPUTS = new Bindings(Map.of());
 
     private final long connection;
     private final long handle;
     private final ExtraThreads extraThreads;
     private final SequencedMap<Object, Prepared> kept = new LinkedHashMap<>();
-    private volatile Bindings bindings = NO_INPUTS;
+    private volatile @Nullable Relations relations;
 
     Session(long database, ExtraThreads extraThreads) {
         this.extraThreads = extraThreads;
@@ -51,17 +54,17 @@ final class Session implements AutoCloseable {
         return handle;
     }
 
-    Bindings bindings() {
-        return bindings;
+    Relations relations() {
+        return Objects.requireNonNull(relations, "No statement is running");
     }
 
     /** Does work during which names resolve to these inputs. */
-    void with(Bindings inputs, Runnable work) {
-        bindings = inputs;
+    void with(Relations inputs, Runnable work) {
+        relations = inputs;
         try {
             ScopedValue.where(InputFunction.BINDING, this).run(work);
         } finally {
-            bindings = NO_INPUTS;
+            relations = null;
         }
     }
 
@@ -111,7 +114,7 @@ final class Session implements AutoCloseable {
             String sql, ColumnBatch parameters, Consumer<List<ResultColumn>> onColumns, Consumer<ColumnBatch> onBatch) {
         List<ResultColumn> columns = columnsOf(sql, parameters);
         String casts = IntStream.range(0, columns.size())
-                .mapToObj(index -> DuckTypes.toCarrier("#" + (index + 1), columns.get(index)))
+                .mapToObj(index -> Carriers.toCarrier("#" + (index + 1), columns.get(index)))
                 .collect(joining(", "));
         use("SELECT %s FROM (%s\n)".formatted(casts, sql.replaceFirst("(?<![;\\s])[;\\s]++$", "")), prepared -> {
             if (!prepared.execute(parameters, columns, onColumns, onBatch)) {
@@ -130,7 +133,7 @@ final class Session implements AutoCloseable {
 
     /** Keeps the statement for the next use if all went well. That saves parsing it and binding it twice. */
     private void use(String sql, Consumer<Prepared> work) {
-        Object key = sql.length() > MAX_KEPT_SQL_CHARS ? null : bindings.keyOf(sql);
+        Object key = sql.length() > MAX_KEPT_SQL_CHARS ? null : relations().keyOf(sql);
         Prepared prepared = kept.remove(key);
         if (prepared == null) {
             prepared = new Prepared(connection, sql, extraThreads);

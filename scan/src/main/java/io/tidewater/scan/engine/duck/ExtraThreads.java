@@ -1,4 +1,4 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

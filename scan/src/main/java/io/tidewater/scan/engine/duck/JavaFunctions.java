@@ -1,9 +1,10 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.ScalarFunction;
 import java.lang.foreign.Arena;
 import java.util.List;
 
@@ -62,8 +63,7 @@ final class JavaFunctions {
             throw new IllegalStateException(function.name() + " did not give one value for each row");
         }
         try (Arena arena = Arena.ofConfined()) {
-            new VectorWriter(output, function.result(), arena)
-                    .copy(results.build().column(0), 0, rows, 0);
+            new VectorWriter(output, arena).copy(results.build().column(0), 0, rows);
         }
     }
 }

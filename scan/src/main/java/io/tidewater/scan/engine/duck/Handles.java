@@ -1,5 +1,6 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
+import io.tidewater.scan.engine.QueryErrors;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

@@ -1,4 +1,4 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
@@ -10,10 +10,14 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions of DuckDB's C API that Tidewater uses, each named as in C without its prefix.
@@ -30,7 +34,6 @@ enum Duck {
     BIND_SET_CARDINALITY,
     BIND_SET_ERROR,
     BIND_VALUE,
-    CLOSE,
     COLUMN_COUNT,
     COLUMN_LOGICAL_TYPE,
     COLUMN_NAME,
@@ -135,7 +138,22 @@ enum Duck {
     private static final MethodHandle OF_FLOAT = shape(JAVA_FLOAT);
 
     @SuppressWarnings("ImmutableEnumChecker") // The address of code.
-    private final MemorySegment address = DuckLibrary.find("duckdb_" + name().toLowerCase(Locale.ROOT));
+    private final MemorySegment address = Library.find("duckdb_" + name().toLowerCase(Locale.ROOT));
+
+    /** It must be loaded before any function is used. */
+    static final class Library {
+        private static volatile @Nullable SymbolLookup symbols;
+
+        private Library() {}
+
+        static void load(Path file) {
+            symbols = SymbolLookup.libraryLookup(file, Arena.global());
+        }
+
+        private static MemorySegment find(String name) {
+            return Objects.requireNonNull(symbols, "DuckDB is not loaded").findOrThrow(name);
+        }
+    }
 
     /** Java code that DuckDB calls with up to three pointers. */
     interface Callback {

@@ -1,15 +1,17 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
+
+import static io.tidewater.scan.engine.Carriers.HUGEINT;
+import static io.tidewater.scan.engine.Carriers.HUGEINT_CARRIER;
 
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.Carriers;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** How DuckDB's types map to the twelve that batches hold. */
 final class DuckTypes {
-    private static final String HUGEINT = "HUGEINT";
-    private static final ColumnType HUGEINT_CARRIER = ColumnType.decimal(38, 0);
     private static final int HUGEINT_ID = 16;
     private static final int DECIMAL_ID = 19;
     private static final Pattern NESTED = Pattern.compile("(?s)(STRUCT|TUPLE|MAP|UNION|VARIANT|JSON).*|.*]");
@@ -86,7 +88,7 @@ final class DuckTypes {
     /** A new logical type, laid out as the column's carrier. The caller destroys it. */
     static long create(ResultColumn column) {
         ColumnType type = column.carrier();
-        if (isHugeInteger(column)) {
+        if (Carriers.isHugeInteger(column)) {
             return Duck.CREATE_LOGICAL_TYPE.call(HUGEINT_ID);
         }
         if (type.kind() == ColumnType.Kind.DECIMAL) {
@@ -99,34 +101,11 @@ final class DuckTypes {
                 .getKey());
     }
 
-    /** Whether the type that {@link #create} makes is the column's own. */
-    static boolean isCarriedAsItself(ResultColumn column) {
-        return isHugeInteger(column) || column.sqlType().equals(column.carrier().toString());
-    }
-
-    /** SQL that turns a value of the column's type into its carrier. */
-    static String toCarrier(String value, ResultColumn column) {
-        return isHugeInteger(column)
-                ? value
-                : "CAST(%s AS %s)".formatted(column.json() ? "to_json(" + value + ")" : value, column.carrier());
-    }
-
-    static String fromCarrier(String value, ResultColumn column) {
-        return isCarriedAsItself(column)
-                ? value
-                : "CAST(%s AS %s)".formatted(column.json() ? "CAST(" + value + " AS JSON)" : value, column.sqlType());
-    }
-
     /** Bytes for each value in a DuckDB vector. */
     static int vectorWidthBytes(ColumnType type) {
         if (type.kind() == ColumnType.Kind.DECIMAL && type.precision() <= 9) {
             return type.precision() <= 4 ? 2 : 4;
         }
         return type.widthBytes() == 0 ? 16 : type.widthBytes();
-    }
-
-    /** HUGEINT has DECIMAL(38,0)'s layout but a wider range, so a cast between them could fail. */
-    private static boolean isHugeInteger(ResultColumn column) {
-        return column.sqlType().equals(HUGEINT) && column.carrier().equals(HUGEINT_CARRIER);
     }
 }

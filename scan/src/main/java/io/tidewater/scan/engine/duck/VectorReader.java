@@ -1,9 +1,9 @@
-package io.tidewater.scan.engine;
+package io.tidewater.scan.engine.duck;
 
 import static io.tidewater.core.batch.ColumnBatch.INT;
 import static io.tidewater.core.batch.ColumnBatch.LONG;
 import static io.tidewater.core.batch.ColumnBatch.SHORT;
-import static io.tidewater.scan.engine.Duck.MEMORY;
+import static io.tidewater.scan.engine.duck.Duck.MEMORY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.ErrorCode;
@@ -13,6 +13,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.engine.Results;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 final class VectorReader {
     static final int MAX_INLINE_BYTES = 12;
 
-    /** A chunk of long text is split at this size, so that every batch fits in a message. */
+    /** A chunk of long text or many columns is split at this size, so that every batch fits in a message. */
     private static final int SPLIT_BYTES = 4 << 20;
 
     private static final int MAX_ROW_BYTES = ColumnBatch.MAX_WRITE_BYTES;
@@ -36,10 +37,14 @@ final class VectorReader {
 
     private final List<ResultColumn> columns;
     private final BatchBuilder builder;
+    private final int fixedRowBytes;
 
     VectorReader(List<ResultColumn> columns) {
         this.columns = columns;
         this.builder = new BatchBuilder(Results.carriersOf(columns));
+        this.fixedRowBytes = columns.stream()
+                .mapToInt(column -> Math.max(Integer.BYTES, column.carrier().widthBytes()))
+                .sum();
     }
 
     void read(long chunk, Consumer<ColumnBatch> batches) {
@@ -65,8 +70,11 @@ final class VectorReader {
         int[] variable = IntStream.range(0, data.length)
                 .filter(column -> columns.get(column).carrier().widthBytes() == 0)
                 .toArray();
+        if (variable.length == 0) {
+            return Math.min(rows, from + Math.ceilDiv(SPLIT_BYTES, fixedRowBytes));
+        }
         long batchBytes = 0;
-        for (int row = from; variable.length > 0 && row < rows; row++) {
+        for (int row = from; row < rows; row++) {
             long rowBytes = 0;
             for (int column : variable) {
                 rowBytes += isNull(validity[column], row) ? 0 : lengthOf(data[column] + 16L * row);
@@ -76,7 +84,7 @@ final class VectorReader {
                         ErrorCode.TOO_LARGE,
                         "A row of the result takes %,d bytes and the limit is %,d".formatted(rowBytes, MAX_ROW_BYTES));
             }
-            batchBytes += rowBytes;
+            batchBytes += fixedRowBytes + rowBytes;
             if (batchBytes >= SPLIT_BYTES) {
                 return row + 1;
             }

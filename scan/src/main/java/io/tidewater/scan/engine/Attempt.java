@@ -1,0 +1,78 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.scan.engine.wire.EngineSocket;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One try of a statement in one engine process, and how long the engine has worked on it. That is counted in the
+ * supervisor's ticks and not by a clock, so a pause of the node is held against nobody.
+ */
+final class Attempt {
+    /** It takes about this long to fill a part of the engine's memory that matters. */
+    private static final int HEAVY_TICKS = 50 / Supervisor.TICK_MILLIS;
+
+    private static final int STUCK_TICKS = 3_000 / Supervisor.TICK_MILLIS;
+
+    private final AtomicInteger busyTicks = new AtomicInteger();
+    private final AtomicInteger ticksSinceCancel = new AtomicInteger();
+    private volatile @Nullable EngineSocket socket;
+    private volatile boolean waitsForEngine;
+    private volatile boolean cancelled;
+
+    interface Wait<T> {
+        T run() throws IOException;
+    }
+
+    void connected(EngineSocket value) {
+        socket = value;
+    }
+
+    /** The time spent in here is the engine's. Waiting for an input or for the result's reader is not. */
+    <T> T await(Wait<T> wait) throws IOException {
+        waitsForEngine = true;
+        try {
+            return wait.run();
+        } finally {
+            waitsForEngine = false;
+        }
+    }
+
+    void cancel() {
+        cancelled = true;
+        EngineSocket open = socket;
+        if (open != null) {
+            open.endOutput();
+        }
+    }
+
+    void awaitStop() {
+        cancel();
+        waitsForEngine = true;
+        EngineSocket open = socket;
+        if (open != null) {
+            open.awaitEnd();
+        }
+        waitsForEngine = false;
+    }
+
+    void tick() {
+        if (waitsForEngine) {
+            busyTicks.incrementAndGet();
+            ticksSinceCancel.addAndGet(cancelled ? 1 : 0);
+        }
+    }
+
+    boolean isCancelled() {
+        return cancelled;
+    }
+
+    boolean isHeavy() {
+        return busyTicks.get() >= HEAVY_TICKS;
+    }
+
+    boolean isStuck() {
+        return ticksSinceCancel.get() >= STUCK_TICKS;
+    }
+}

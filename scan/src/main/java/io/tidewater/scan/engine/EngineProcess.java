@@ -1,0 +1,165 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.scan.engine.wire.EngineSocket;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One life of the engine process, and the statements that are in it. */
+final class EngineProcess {
+    private static final Logger LOG = LoggerFactory.getLogger(EngineProcess.class);
+
+    /** The JVM's own when its heap is full, and those of SIGHUP, SIGINT, SIGKILL and SIGTERM. */
+    private static final int HEAP_FULL_STATUS = 3;
+
+    private static final Set<Integer> STOPPED_STATUSES = Set.of(129, 130, 137, 143);
+
+    /** A crashing JVM may take a moment to write its report. */
+    private static final long DYING_MILLIS = 2_000;
+
+    /** Of two that run out of memory together, the second to say so must not seem to have been alone. */
+    private static final long HEAVY_LINGERS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Process process;
+    private final Path socket;
+
+    /** Those that were lost stay, so that each is judged against the same company. */
+    private final Set<Attempt> attempts = ConcurrentHashMap.newKeySet();
+
+    private final AtomicReference<Loss.@Nullable Cause> knownCause = new AtomicReference<>();
+    private final CompletableFuture<Loss.Cause> ended = new CompletableFuture<>();
+    private volatile long heavyGoneAtNanos = System.nanoTime();
+
+    EngineProcess(Process process, Path socket) {
+        this.process = process;
+        this.socket = socket;
+    }
+
+    /** Passes on what the process prints until it has ended, and returns why it did. */
+    Loss.Cause follow(Runnable onReady) {
+        try (BufferedReader lines = process.inputReader()) {
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                if (line.equals(EngineLauncher.READY)) {
+                    onReady.run();
+                    continue;
+                }
+                // An allocation that fails in a function of the C API aborts the process.
+                if (line.contains("OutOfMemory") || line.contains("bad_alloc")) {
+                    knownCause.compareAndSet(null, Loss.Cause.MEMORY);
+                }
+                LOG.warn("The SQL engine says: {}", line);
+            }
+        } catch (IOException _) {
+            kill(Loss.Cause.STOPPED);
+        }
+        int status = process.onExit().join().exitValue();
+        EngineLauncher.removeSocket(socket);
+        Loss.Cause known = knownCause.get();
+        if (known != null) {
+            return known;
+        }
+        if (status == HEAP_FULL_STATUS) {
+            return Loss.Cause.MEMORY;
+        }
+        return STOPPED_STATUSES.contains(status) ? Loss.Cause.STOPPED : Loss.Cause.CRASH;
+    }
+
+    /** Tells its statements, once there is a successor for them to wait for. */
+    void announceEnd(Loss.Cause cause) {
+        ended.complete(cause);
+    }
+
+    void kill(Loss.Cause cause) {
+        knownCause.compareAndSet(null, cause);
+        process.toHandle().destroyForcibly();
+    }
+
+    /** The attempt must then be released, refused or lost. */
+    EngineSocket connect(Attempt attempt) throws IOException {
+        EngineSocket connection = new EngineSocket(SocketChannel.open(UnixDomainSocketAddress.of(socket)));
+        attempt.connected(connection);
+        attempts.add(attempt);
+        return connection;
+    }
+
+    void release(Attempt attempt) {
+        if (!attempt.isCancelled() || (knownCause.get() == null && process.isAlive())) {
+            attempts.remove(attempt);
+        }
+    }
+
+    /** DuckDB had no memory for the statement, and lives on. */
+    Loss refuse(Attempt attempt) {
+        Loss loss = lossOf(attempt, Loss.Cause.MEMORY);
+        if (attempt.isHeavy() && !loss.isToBlame()) {
+            heavyGoneAtNanos = System.nanoTime() + HEAVY_LINGERS_NANOS;
+        }
+        attempts.remove(attempt);
+        return loss;
+    }
+
+    /** The connection broke. A process that does that and lives on cannot be reached, and is replaced too. */
+    Loss lose(Attempt attempt) {
+        if (ended.copy()
+                        .completeOnTimeout(null, DYING_MILLIS, TimeUnit.MILLISECONDS)
+                        .join()
+                == null) {
+            kill(Loss.Cause.STOPPED);
+        }
+        Loss.Cause cause = ended.join();
+        return lossOf(attempt, attempts.contains(attempt) ? cause : Loss.Cause.STOPPED);
+    }
+
+    /** Ends the process if it has outgrown its limit, or if a cancelled statement will not stop. */
+    void tick(long maxBytes) {
+        if (knownCause.get() != null) {
+            return;
+        }
+        attempts.forEach(Attempt::tick);
+        if (residentBytes() > maxBytes) {
+            LOG.warn("Ending the SQL engine, which has passed its limit of {} MiB", maxBytes >> 20);
+            kill(Loss.Cause.MEMORY);
+        } else if (attempts.stream().anyMatch(Attempt::isStuck)) {
+            LOG.warn("Ending the SQL engine, since a cancelled statement does not stop");
+            kill(Loss.Cause.STOPPED);
+        }
+    }
+
+    /** Its memory in use or swapped out, but for mapped files. Only Linux says. */
+    long residentBytes() {
+        try {
+            return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                    .filter(line -> line.startsWith("RssAnon:") || line.startsWith("VmSwap:"))
+                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
+    }
+
+    long pid() {
+        return process.pid();
+    }
+
+    private Loss lossOf(Attempt attempt, Loss.Cause cause) {
+        Loss.Company company = heavyGoneAtNanos - System.nanoTime() > 0
+                ? Loss.Company.HEAVY
+                : attempts.stream()
+                        .filter(other -> !other.equals(attempt))
+                        .map(other -> other.isHeavy() ? Loss.Company.HEAVY : Loss.Company.LIGHT)
+                        .max(Loss.Company::compareTo)
+                        .orElse(Loss.Company.NONE);
+        return new Loss(cause, attempt.isHeavy(), company);
+    }
+}

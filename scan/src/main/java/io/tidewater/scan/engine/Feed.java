@@ -1,0 +1,62 @@
+package io.tidewater.scan.engine;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.scan.engine.wire.Portion;
+import io.tidewater.scan.engine.wire.Reply;
+import io.tidewater.spi.log.HotBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One scan of a source, which packs the wanted columns of pieces of any size into portions for the engine. */
+final class Feed {
+    /** Large enough that a message costs little beside its rows, and small enough to stay in the processor's cache. */
+    private static final int PORTION_BYTES = 256 << 10;
+
+    private static final int MAX_PORTION_ROWS = 1 << 20;
+
+    /** With this many rows DuckDB can work, so a stream is not kept waiting for more. */
+    private static final int ENOUGH_ROWS = 2048;
+
+    private final Reply.Wanted wanted;
+    private final RowSource source;
+    private final RowSource.Pieces pieces;
+    private final BatchBuilder builder;
+    private @Nullable HotBatch piece;
+    private int nextRow;
+
+    Feed(Reply.Wanted wanted, RowSource source) {
+        this.wanted = wanted;
+        this.source = source;
+        pieces = source.open().get();
+        builder = new BatchBuilder(Results.carriersOf(
+                wanted.columns().stream().map(source.columns()::get).toList()));
+    }
+
+    Portion next() {
+        List<Integer> columns = wanted.columns();
+        int rows = 0;
+        while (rows < MAX_PORTION_ROWS && builder.sizeBytes() < PORTION_BYTES || rows == 0) {
+            if (piece == null || nextRow == piece.toRow()) {
+                if (rows >= ENOUGH_ROWS && !source.isAtHand()) {
+                    break;
+                }
+                piece = pieces.next();
+                if (piece == null) {
+                    return new Portion(wanted.scan(), rows, builder.build(), true);
+                }
+                nextRow = piece.fromRow();
+                continue;
+            }
+            long rowsThatFit = (long) PORTION_BYTES
+                    * piece.batch().rowCount()
+                    / piece.batch().sizeBytes();
+            int count = Math.clamp(Math.min(rowsThatFit, ENOUGH_ROWS), 1, piece.toRow() - nextRow);
+            for (int index = 0; index < columns.size(); index++) {
+                source.copy(columns.get(index), piece, nextRow, count, builder.column(index));
+            }
+            nextRow += count;
+            rows += count;
+        }
+        return new Portion(wanted.scan(), rows, builder.build(), false);
+    }
+}

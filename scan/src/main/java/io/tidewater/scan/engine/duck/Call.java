@@ -1,0 +1,164 @@
+package io.tidewater.scan.engine.duck;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Parameters;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.engine.wire.EngineSocket;
+import io.tidewater.scan.engine.wire.Portion;
+import io.tidewater.scan.engine.wire.Reply;
+import io.tidewater.scan.engine.wire.Request;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement, as the engine sees it. One thread runs it, and another listens to the node, so that the node never waits
+ * to send and a cancel is heard at any time.
+ */
+final class Call {
+    private static final long INTERRUPT_AGAIN_MILLIS = 20;
+
+    /** A query can make an error of any length. */
+    private static final int MAX_MESSAGE_CHARS = 64 << 10;
+
+    private final EngineSocket socket;
+    private final Request request;
+    private final AtomicInteger scans = new AtomicInteger();
+    private final Map<Integer, CompletableFuture<Portion>> awaited = new ConcurrentHashMap<>();
+    private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
+    private volatile boolean cancelled;
+    private @Nullable Session running;
+
+    private Call(EngineSocket socket, Request request) {
+        this.socket = socket;
+        this.request = request;
+    }
+
+    static void serve(EngineSocket socket, Database database, Executor threads) throws IOException {
+        Call call;
+        try {
+            call = new Call(socket, socket.readRequest());
+        } catch (IOException _) {
+            socket.close();
+            return;
+        }
+        threads.execute(call::listen);
+        call.answer(database);
+    }
+
+    int newScan() {
+        return scans.incrementAndGet();
+    }
+
+    /** Asks the node for a scan's next rows. The last portion that it asked for must have come. */
+    CompletableFuture<Portion> ask(int scan, int slot, List<Integer> columns) {
+        CompletableFuture<Portion> portion = new CompletableFuture<>();
+        awaited.put(scan, portion);
+        send(new Reply.Wanted(scan, slot, columns));
+        return portion;
+    }
+
+    private void answer(Database database) {
+        Reply last = new Reply.Done();
+        request.ranges().forEach(RangeFunction::hold);
+        try {
+            database.withSession(this::run);
+        } catch (RuntimeException e) {
+            TidewaterException failure = DuckErrors.known(e);
+            String message = String.valueOf(failure.getMessage());
+            last = new Reply.Failed(
+                    failure.code(), message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)));
+        }
+        request.ranges().forEach(RangeFunction::release);
+        try {
+            socket.send(last);
+        } catch (IOException _) {
+            // The node has gone.
+        }
+        finished.complete(true);
+    }
+
+    private void run(Session session) {
+        setRunning(session);
+        try {
+            session.with(new Relations(request, this), () -> {
+                if (request.describes()) {
+                    Engine.Description description =
+                            session.describe(request.sql(), Parameters.fromRow(request.parameters()));
+                    send(new Reply.ParameterTypes(description.parameters()));
+                    send(new Reply.Columns(description.columns()));
+                } else {
+                    session.run(
+                            request.sql(),
+                            request.parameters(),
+                            () -> send(new Reply.Bound()),
+                            columns -> send(new Reply.Columns(columns)),
+                            batch -> send(new Reply.Rows(batch)));
+                }
+            });
+        } finally {
+            setRunning(null);
+        }
+    }
+
+    private void send(Reply reply) {
+        if (cancelled) {
+            throw QueryErrors.cancelled();
+        }
+        try {
+            socket.send(reply);
+        } catch (IOException _) {
+            throw QueryErrors.cancelled();
+        }
+    }
+
+    private void listen() {
+        try (socket) {
+            receivePortions();
+            cancelled = true;
+            awaited.values().forEach(portion -> portion.completeExceptionally(QueryErrors.cancelled()));
+            // DuckDB forgets an interrupt when it starts its next step, so this repeats until the statement has
+            // stopped.
+            while (!finished.isDone()) {
+                interrupt();
+                finished.copy()
+                        .completeOnTimeout(false, INTERRUPT_AGAIN_MILLIS, TimeUnit.MILLISECONDS)
+                        .join();
+            }
+        } catch (IOException _) {
+            // Nothing more was to be said on it.
+        }
+    }
+
+    /** Returns when the node has ended its side. */
+    private void receivePortions() {
+        try {
+            while (true) {
+                Portion portion = socket.readPortion();
+                CompletableFuture<Portion> asked = awaited.remove(portion.scan());
+                if (asked != null) {
+                    asked.complete(portion);
+                }
+            }
+        } catch (IOException _) {
+            // The statement is over, or cancelled.
+        }
+    }
+
+    private synchronized void setRunning(@Nullable Session session) {
+        running = session;
+    }
+
+    private synchronized void interrupt() {
+        if (running != null) {
+            running.interrupt();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.tidewater.scan.engine.duck;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import io.tidewater.scan.engine.ScalarFunction;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Consumer;
+
+/** One in-memory DuckDB database that holds no tables, and lasts as long as the process. */
+final class Database {
+    private static final int MAX_IDLE_SESSIONS = 16;
+
+    /** The last one used comes first, since it most likely has the statement prepared. */
+    private final BlockingDeque<Session> idle = new LinkedBlockingDeque<>(MAX_IDLE_SESSIONS);
+
+    private final long database;
+    private final ExtraThreads extraThreads;
+
+    Database(Path spill, long memoryBytes, int width, long spillBytes, Executor threads) {
+        database = open(options(memoryBytes, width, spill, spillBytes));
+        extraThreads = new ExtraThreads(database, width - 1, threads);
+        withSession(session -> {
+            session.command("SET GLOBAL TimeZone = 'UTC'");
+            session.command("SET GLOBAL Calendar = 'gregorian'");
+            InputFunction.register(database, session.connection(), Arena.global());
+            RangeFunction.register(session.connection(), Arena.global());
+            for (ScalarFunction.Library library : ServiceLoader.load(ScalarFunction.Library.class)) {
+                library.functions()
+                        .forEach(function -> JavaFunctions.register(session.connection(), function, Arena.global()));
+            }
+        });
+    }
+
+    void withSession(Consumer<Session> work) {
+        Session session = idle.pollFirst();
+        if (session == null) {
+            session = new Session(database, extraThreads);
+        }
+        try {
+            work.accept(session);
+        } finally {
+            if (!idle.offerFirst(session)) {
+                session.close();
+            }
+        }
+    }
+
+    private static Map<String, String> options(long memoryBytes, int threads, Path spill, long spillBytes) {
+        return Map.ofEntries(
+                Map.entry("threads", Integer.toString(threads)),
+                Map.entry("external_threads", Integer.toString(threads)),
+                Map.entry("async_threads", "0"),
+                Map.entry("pin_threads", "off"),
+                Map.entry("memory_limit", memoryBytes + "B"),
+                Map.entry("temp_directory", spill.toString()),
+                Map.entry("max_temp_directory_size", spillBytes + "B"),
+                Map.entry("autoinstall_known_extensions", "false"),
+                Map.entry("autoload_known_extensions", "false"),
+                Map.entry("allow_community_extensions", "false"),
+                // Cached files are sparse and fill in later, so DuckDB must not remember what it read from them.
+                Map.entry("enable_external_file_cache", "false"),
+                // It scans a window's input twice, which a stream cannot give.
+                Map.entry("disabled_optimizers", "window_self_join"),
+                // Otherwise one query that trips an assertion would fail all later ones.
+                Map.entry("disable_database_invalidation", "true"));
+    }
+
+    private static long open(Map<String, String> options) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment config = arena.allocate(JAVA_LONG);
+            MemorySegment database = arena.allocate(JAVA_LONG);
+            MemorySegment error = arena.allocate(JAVA_LONG);
+            Duck.CREATE_CONFIG.call(config.address());
+            try {
+                options.forEach((name, value) -> {
+                    long key = arena.allocateFrom(name).address();
+                    if (Duck.failed(Duck.SET_CONFIG.call(
+                            config.get(JAVA_LONG, 0),
+                            key,
+                            arena.allocateFrom(value).address()))) {
+                        throw new IllegalStateException("DuckDB refused %s = %s".formatted(name, value));
+                    }
+                });
+                if (Duck.failed(Duck.OPEN_EXT.call(0, database.address(), config.get(JAVA_LONG, 0), error.address()))) {
+                    throw new IllegalStateException("Cannot start DuckDB: " + Duck.takeText(error.get(JAVA_LONG, 0)));
+                }
+                return database.get(JAVA_LONG, 0);
+            } finally {
+                Duck.DESTROY_CONFIG.call(config.address());
+            }
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidewater.scan.engine.duck;
+
+import io.tidewater.scan.engine.wire.Request;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the table names of one running statement stand for, and the call through which their rows come. */
+record Relations(Request request, Call call) {
+    Request.@Nullable Relation named(String name) {
+        return request.relations().stream()
+                .filter(relation -> relation.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElse(null);
+    }
+
+    Request.Source source(int slot) {
+        return request.sources().get(slot);
+    }
+
+    /** A plain source's columns have their own names, and any other's are numbered. */
+    List<String> columnNames(int slot) {
+        boolean isPlain = request.relations().stream().anyMatch(relation -> relation.plainSlot() == slot);
+        var columns = source(slot).columns();
+        return IntStream.range(0, columns.size())
+                .mapToObj(index -> isPlain ? columns.get(index).name() : "c" + index)
+                .toList();
+    }
+
+    /** Equal wherever one prepared statement can serve, or null if it names files, which will not come again. */
+    @Nullable
+    Object keyOf(String sql) {
+        return request.readsFiles()
+                ? null
+                : List.of(
+                        sql,
+                        request.relations(),
+                        request.sources().stream().map(Request.Source::columns).toList());
+    }
+}

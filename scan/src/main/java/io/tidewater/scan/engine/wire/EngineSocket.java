@@ -1,0 +1,264 @@
+package io.tidewater.scan.engine.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.ValueLayout;
+import java.net.StandardSocketOptions;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One statement's connection, from either end. One thread at a time reads, and any may send. The node cancels the
+ * statement by ending its side, and the engine ends its own once the statement has stopped.
+ *
+ * <p>It uses only the JDK, since loading a codec library would add to every start of the engine.
+ */
+public final class EngineSocket implements Closeable {
+    /** The JDK keeps a native buffer for each thread, as large as its largest read or write. */
+    private static final int SLICE_BYTES = 128 << 10;
+
+    private static final int BUFFER_BYTES = 4 << 10;
+
+    /** The node does not let the engine fill its heap. */
+    private static final long MAX_REPLY_BYTES = 2L * ColumnBatch.MAX_WRITE_BYTES;
+
+    private final SocketChannel channel;
+    private final DataInputStream in;
+    private final DataOutputStream out;
+    private long allowedBytes = Long.MAX_VALUE;
+
+    private interface Reader<T> {
+        T read() throws IOException;
+    }
+
+    private interface Writer<T> {
+        void write(T value) throws IOException;
+    }
+
+    public EngineSocket(SocketChannel channel) throws IOException {
+        this.channel = channel.setOption(StandardSocketOptions.SO_SNDBUF, 1 << 20);
+        in = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+        out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+    }
+
+    public synchronized void send(Request request) throws IOException {
+        out.writeBoolean(request.describes());
+        writeText(request.sql());
+        writeBatch(request.parameters());
+        writeList(request.relations(), relation -> {
+            writeText(relation.name());
+            writeText(relation.select());
+            out.writeInt(relation.plainSlot());
+        });
+        writeList(request.sources(), source -> {
+            writeList(source.columns(), this::writeColumn);
+            out.writeLong(source.estimatedRows());
+            out.writeBoolean(source.isAtHand());
+        });
+        writeList(request.ranges(), ranges -> {
+            out.writeLong(ranges.handle());
+            writeRanges(ranges.positions());
+        });
+        out.writeBoolean(request.readsFiles());
+        out.flush();
+    }
+
+    public Request readRequest() throws IOException {
+        return new Request(
+                in.readBoolean(),
+                readText(),
+                readBatch(),
+                readList(() -> new Request.Relation(readText(), readText(), in.readInt())),
+                readList(() -> new Request.Source(readList(this::readColumn), in.readLong(), in.readBoolean())),
+                readList(() -> new Request.Ranges(in.readLong(), readRanges())),
+                in.readBoolean());
+    }
+
+    public synchronized void send(Portion portion) throws IOException {
+        out.writeInt(portion.scan());
+        out.writeInt(portion.rowCount());
+        writeBatch(portion.batch());
+        out.writeBoolean(portion.isLast());
+        out.flush();
+    }
+
+    public Portion readPortion() throws IOException {
+        return new Portion(in.readInt(), in.readInt(), readBatch(), in.readBoolean());
+    }
+
+    public synchronized void send(Reply reply) throws IOException {
+        switch (reply) {
+            case Reply.Bound _ -> out.write('B');
+            case Reply.ParameterTypes(var types) -> {
+                out.write('P');
+                writeList(types, this::writeColumn);
+            }
+            case Reply.Columns(var columns) -> {
+                out.write('C');
+                writeList(columns, this::writeColumn);
+            }
+            case Reply.Rows(var batch) -> {
+                out.write('R');
+                writeBatch(batch);
+            }
+            case Reply.Wanted(int scan, int slot, var columns) -> {
+                out.write('W');
+                out.writeInt(scan);
+                out.writeInt(slot);
+                writeList(columns, out::writeInt);
+            }
+            case Reply.Done _ -> out.write('D');
+            case Reply.Failed(var code, var message) -> {
+                out.write('F');
+                writeText(code.name());
+                writeText(message);
+            }
+        }
+        out.flush();
+    }
+
+    public Reply readReply() throws IOException {
+        allowedBytes = MAX_REPLY_BYTES;
+        return switch (in.readByte()) {
+            case 'B' -> new Reply.Bound();
+            case 'P' -> new Reply.ParameterTypes(readList(this::readColumn));
+            case 'C' -> new Reply.Columns(readList(this::readColumn));
+            case 'R' -> new Reply.Rows(readBatch());
+            case 'W' -> new Reply.Wanted(in.readInt(), in.readInt(), readList(in::readInt));
+            case 'D' -> new Reply.Done();
+            case 'F' -> new Reply.Failed(ErrorCode.valueOf(readText()), readText());
+            default -> throw new IOException("The engine sent what is no reply");
+        };
+    }
+
+    /** Any thread may call, also while another is blocked in sending. */
+    public void endOutput() {
+        try {
+            channel.shutdownOutput();
+        } catch (IOException _) {
+            // It has ended already.
+        }
+    }
+
+    /** Discards what comes until the other side has ended. */
+    public void awaitEnd() {
+        try {
+            in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException _) {
+            // That is an end too.
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        channel.close();
+    }
+
+    private <T> void writeList(List<T> list, Writer<T> element) throws IOException {
+        out.writeInt(list.size());
+        for (T value : list) {
+            element.write(value);
+        }
+    }
+
+    private <T> List<T> readList(Reader<T> element) throws IOException {
+        List<T> list = new ArrayList<>();
+        for (int left = readSize(); left > 0; left--) {
+            list.add(element.read());
+        }
+        return list;
+    }
+
+    private void writeColumn(ResultColumn column) throws IOException {
+        writeText(column.name());
+        writeText(column.sqlType());
+        out.write(column.carrier().kind().ordinal());
+        out.write(column.carrier().precision());
+        out.write(column.carrier().scale());
+        out.writeBoolean(column.json());
+    }
+
+    private ResultColumn readColumn() throws IOException {
+        return new ResultColumn(
+                readText(),
+                readText(),
+                new ColumnType(ColumnType.Kind.values()[in.readByte()], in.readByte(), in.readByte()),
+                in.readBoolean());
+    }
+
+    private void writeRanges(PositionRanges ranges) throws IOException {
+        out.writeInt(ranges.size());
+        for (int range = 0; range < ranges.size(); range++) {
+            out.writeInt(ranges.partition(range));
+            out.writeLong(ranges.after(range));
+            out.writeLong(ranges.through(range));
+        }
+    }
+
+    private PositionRanges readRanges() throws IOException {
+        PositionRanges.Builder ranges = new PositionRanges.Builder();
+        for (int left = in.readInt(); left > 0; left--) {
+            ranges.add(in.readInt(), in.readLong(), in.readLong());
+        }
+        return ranges.build();
+    }
+
+    private void writeBatch(ColumnBatch batch) throws IOException {
+        writeBytes(
+                batch.bytes().heapBase().orElse(null) instanceof byte[] whole && whole.length == batch.sizeBytes()
+                        ? whole
+                        : batch.bytes().toArray(ValueLayout.JAVA_BYTE));
+    }
+
+    private ColumnBatch readBatch() throws IOException {
+        return ColumnBatch.of(readBytes());
+    }
+
+    private void writeText(String text) throws IOException {
+        writeBytes(text.getBytes(UTF_8));
+    }
+
+    private String readText() throws IOException {
+        return new String(readBytes(), UTF_8);
+    }
+
+    private void writeBytes(byte[] bytes) throws IOException {
+        out.writeInt(bytes.length);
+        for (int offset = 0; offset < bytes.length; offset += SLICE_BYTES) {
+            out.write(bytes, offset, Math.min(SLICE_BYTES, bytes.length - offset));
+        }
+    }
+
+    private byte[] readBytes() throws IOException {
+        byte[] bytes = new byte[readSize()];
+        for (int offset = 0; offset < bytes.length; offset += SLICE_BYTES) {
+            in.readFully(bytes, offset, Math.min(SLICE_BYTES, bytes.length - offset));
+        }
+        return bytes;
+    }
+
+    private int readSize() throws IOException {
+        int size = in.readInt();
+        allowedBytes -= Integer.toUnsignedLong(size);
+        if (allowedBytes < 0) {
+            throw new TidewaterException(
+                    ErrorCode.TOO_LARGE, "A part of the result takes over %,d bytes".formatted(MAX_REPLY_BYTES));
+        }
+        return size;
+    }
+}

@@ -1,0 +1,206 @@
+package io.tidewater.scan.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.peers.testing.LoopbackNode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of statements when the engine's process crashes, grows, hangs or is killed. */
+class EngineProcessTest {
+    private static final List<ResultColumn> TEXT = List.of(ResultColumn.of("text", ColumnType.TEXT));
+
+    @TempDir
+    private static Path directory;
+
+    private static LoopbackNode node;
+    private static DuckEngine engine;
+
+    /** A node that says its engine's process ID and waits. */
+    static final class Parent {
+        public static void main(String[] arguments) throws IOException {
+            try (LoopbackNode own = new LoopbackNode("n2", Path.of(arguments[0]), Map.of());
+                    DuckEngine child = new DuckEngine(own.context())) {
+                System.out.println(child.pid(Deadline.afterMillis(60_000)));
+                System.in.transferTo(OutputStream.nullOutputStream());
+            }
+        }
+    }
+
+    @BeforeAll
+    static void start() {
+        node = new LoopbackNode("n1", directory, Map.of("query.memory_bytes", "64MiB"));
+        engine = new DuckEngine(node.context());
+    }
+
+    @AfterAll
+    static void stop() {
+        ProcessHandle process = process();
+        engine.close();
+        node.close();
+        assertThat(process.isAlive()).isFalse();
+    }
+
+    @Test
+    void aCrashFailsItsStatementForGoodAndSparesAnother() {
+        BatchStream innocent = hanging("beside-a-crash");
+
+        assertThat(failureOf("SELECT crash('now')", Map.of()).code()).isEqualTo(ErrorCode.INTERNAL);
+        assertThat(Results.rowsOf(innocent.drain())).containsExactly(List.of("again"));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void whatCanNeverFitIsNotRetryable() {
+        ColumnBatch megabyte = textRow("x".repeat(1 << 20));
+        Map<String, Input> cells = Map.of("t", new Input.Batches(TEXT, Collections.nCopies(1_000, megabyte)));
+        long first = process().pid();
+
+        for (String sql : List.of(
+                "SELECT len(repeat(repeat('x', 40000), 40000))",
+                "SELECT len(list_transform(range(30000), lambda x: list_transform(range(30000), lambda y: x * y)))",
+                "SELECT len(list(text)) FROM t")) {
+            assertThat(failureOf(sql, cells).code()).as(sql).isEqualTo(ErrorCode.TOO_LARGE);
+        }
+        assertThat(process().pid()).isNotEqualTo(first);
+        assertThat(rows("SELECT sum(strlen(text))::BIGINT FROM t", cells)).containsExactly(List.of(1_000L << 20));
+    }
+
+    @Test
+    void aCancelledStatementThatWillNotStopIsKilled() {
+        ProcessHandle process = process();
+        BatchStream innocent = hanging("innocent");
+
+        hanging("cancelled").close();
+
+        assertThat(Results.rowsOf(innocent.drain())).containsExactly(List.of("again"));
+        assertThat(process.isAlive()).isFalse();
+    }
+
+    @Test
+    void aStatementThatHasGivenRowsIsNotRunAgain() {
+        BatchStream result = engine.run(Statement.of("FROM range(100000000)"), soon());
+        assertThat(result.next()).isNotNull();
+
+        process().destroyForcibly();
+
+        TidewaterException failure = catchThrowableOfType(TidewaterException.class, result::drain);
+        assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(failure.problem().retryAfterMillis()).isPositive();
+    }
+
+    @Test
+    void aStatementThatHasReadAStreamIsNotRunAgain() {
+        Path file = directory.resolve("stream");
+        try (Engine.Spool spool = engine.newSpool(TEXT)) {
+            spool.add(textRow(file.toString()));
+            Map<String, Input> inputs = Map.of("t", new Input.Stream(spool.read()));
+            BatchStream result = engine.run(new Statement("SELECT hang_once(text) FROM t", List.of(), inputs), soon());
+            await(() -> Files.exists(file));
+
+            process().destroyForcibly();
+
+            assertThat(catchThrowableOfType(TidewaterException.class, result::drain)
+                            .code())
+                    .isEqualTo(ErrorCode.UNAVAILABLE);
+        }
+    }
+
+    @Test
+    void theProcessEndsWithAKilledNode() throws IOException {
+        Process parent = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Parent.class.getName(),
+                        directory.resolve("n2").toString())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            ProcessHandle child = ProcessHandle.of(
+                            Long.parseLong(parent.inputReader().readLine()))
+                    .orElseThrow();
+
+            parent.toHandle().destroyForcibly();
+
+            // An orphan that nothing has reaped has no command.
+            await(() -> !child.isAlive() || child.info().command().isEmpty());
+        } finally {
+            parent.destroyForcibly();
+        }
+    }
+
+    @Test
+    void onlyAStatementWithoutRivalsIsBlamedForMemory() {
+        assertThat(codeOf(true, Loss.Company.LIGHT)).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(codeOf(false, Loss.Company.NONE)).isEqualTo(ErrorCode.TOO_LARGE);
+        assertThat(codeOf(true, Loss.Company.HEAVY)).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(new Loss(Loss.Cause.MEMORY, true, Loss.Company.HEAVY).deservesRerun())
+                .isFalse();
+        assertThat(new Loss(Loss.Cause.MEMORY, false, Loss.Company.HEAVY).deservesRerun())
+                .isTrue();
+    }
+
+    private static ErrorCode codeOf(boolean isHeavy, Loss.Company company) {
+        return new Loss(Loss.Cause.MEMORY, isHeavy, company).toException().code();
+    }
+
+    /** A statement that is stuck in the engine, and that will finish if it is run again. */
+    private static BatchStream hanging(String name) {
+        Path file = directory.resolve(name);
+        Input input = new Input.Batches(TEXT, List.of(textRow(file.toString())));
+        BatchStream result =
+                engine.run(new Statement("SELECT hang_once(text) FROM t", List.of(), Map.of("t", input)), soon());
+        await(() -> Files.exists(file));
+        return result;
+    }
+
+    private static ColumnBatch textRow(String text) {
+        return new BatchBuilder(Results.carriersOf(TEXT)).addRow(text).build();
+    }
+
+    private static ProcessHandle process() {
+        return ProcessHandle.of(engine.pid(soon())).orElseThrow();
+    }
+
+    private static TidewaterException failureOf(String sql, Map<String, Input> inputs) {
+        return catchThrowableOfType(TidewaterException.class, () -> rows(sql, inputs));
+    }
+
+    private static List<List<Object>> rows(String sql, Map<String, Input> inputs) {
+        return Results.rowsOf(
+                engine.run(new Statement(sql, List.of(), inputs), soon()).drain());
+    }
+
+    private static void await(BooleanSupplier condition) {
+        for (Deadline deadline = soon(); !condition.getAsBoolean(); LockSupport.parkNanos(5_000_000)) {
+            assertThat(deadline.hasPassed()).isFalse();
+        }
+    }
+
+    private static Deadline soon() {
+        return Deadline.afterMillis(60_000);
+    }
+}
