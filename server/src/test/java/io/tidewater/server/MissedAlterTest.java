@@ -13,13 +13,13 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes whose names were looked up before the table was altered, and that reach their leader after. */
+/** Writes through a node that has not yet heard that the table was altered. */
 class MissedAlterTest implements Interposer {
     private volatile Cluster anyNode;
     private volatile ClusterState lastHeard;
 
     @Test
-    void goodRowsAreNeitherChangedNorMisplaced(@TempDir Path directory) throws IOException {
+    void goodRowsAreNeitherBlamedNorChangedNorMisplaced(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), this)) {
             cluster.sql(0, "CREATE TABLE t (n INTEGER, replaced TEXT, rounded REAL) WITH (partitions = 1)");
             lastHeard = anyNode.state();
@@ -32,7 +32,9 @@ class MissedAlterTest implements Interposer {
                 cluster.sql(0, "ALTER TABLE t " + change);
             }
 
-            write(cluster, "{'n': 1}").ok();
+            for (String row : List.of("{'n': 1}", "{'n': 5000000000}", "{'n': 2, 'added': 'a'}")) {
+                write(cluster, row).ok();
+            }
             assertThat(write(cluster, "{'unknown': 1}").status()).isEqualTo(400);
             List<String> misread = List.of("{'n': 3, 'replaced': 'r'}", "{'n': 4, 'rounded': 0.1}");
             for (String row : misread) {
@@ -40,8 +42,6 @@ class MissedAlterTest implements Interposer {
             }
             lastHeard = null;
             misread.forEach(row -> write(cluster, row).ok());
-            write(cluster, "{'n': 5000000000}").ok();
-            write(cluster, "{'n': 2, 'added': 'a'}").ok();
 
             assertThat(cluster.sql(0, "SELECT n, concat(added, replaced, rounded) FROM t ORDER BY n")
                             .get("rows"))

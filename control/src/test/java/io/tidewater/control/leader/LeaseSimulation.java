@@ -113,7 +113,7 @@ public final class LeaseSimulation {
         }
 
         lateShare = 0;
-        nodes.values().forEach(node -> node.inMinority = false);
+        heal();
         events.run(3 * DefinitionsLease.WAIT_OUT_MILLIS);
         assertThat(committed.ledger().unsettledVersion()).as("CHANGES_SETTLE").isZero();
         assertThat(nodes.values()).as("NODES_SERVE_AGAIN").allMatch(Node::serves);
@@ -159,13 +159,21 @@ public final class LeaseSimulation {
                 nodes.forEach((id, node) -> {
                     node.inMinority = minority.contains(id);
                     node.reachesStore = random.nextBoolean();
+                    node.deaf = random.nextInt(20) == 0;
                 });
             }
-            case 2 -> nodes.values().forEach(node -> node.inMinority = false);
+            case 2 -> heal();
             default -> {
                 leader.deposed = true;
                 leader = new Leader();
             }
+        }
+    }
+
+    private void heal() {
+        for (Node node : nodes.values()) {
+            node.inMinority = false;
+            node.deaf = false;
         }
     }
 
@@ -214,6 +222,10 @@ public final class LeaseSimulation {
         final double rate = random.nextDouble(0.96, 1.04);
         final long originMillis = random.nextLong(-1_000_000, 1_000_000);
         boolean inMinority;
+
+        /** It hears heartbeats but gets no news, as when its relay fails. */
+        boolean deaf;
+
         boolean reachesStore = true;
 
         Node(String id) {
@@ -240,7 +252,10 @@ public final class LeaseSimulation {
 
         Report take(ControlProtocol.Sync sync) {
             view.renew(sync.runId(), sync.grant());
-            sync.changes().forEach(bytes -> view.setState(Change.decode(bytes).advance(view.state())));
+            if (!deaf) {
+                sync.changes()
+                        .forEach(bytes -> view.setState(Change.decode(bytes).advance(view.state())));
+            }
             return view.report(clockMillis());
         }
 
