@@ -21,6 +21,7 @@ import io.tidewater.derived.store.StageId;
 import io.tidewater.derived.store.Sweeper;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
@@ -42,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 public final class StageService implements DerivedStages, AutoCloseable {
     private static final long SWEEP_DELAY_MILLIS = 1_000;
     private static final long TRIM_MILLIS = 60_000;
-
-    /** Unsaved pieces may take this part of the node's memory. Beyond it they go to files. */
-    private static final int MEMORY_DIVISOR = 8;
 
     /** @param stages by the ID of their definition */
     private record Table(TablePlacement placement, Map<Long, Derivation> stages) {}
@@ -71,7 +69,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
         this.workers = new Workers(parts.node());
         Background background = parts.node().background();
 
-        Slabs slabs = new Slabs(parts.node().memoryBytes() / MEMORY_DIVISOR);
+        Slabs slabs = new Slabs(parts.node().bytesFor(MemoryShare.UNSAVED_PIECES));
         this.shared = new Keeper.Shared(parts, new SavedPieces(parts, workers), slabs, workers);
         this.trimming = background
                 .task(

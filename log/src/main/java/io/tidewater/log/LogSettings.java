@@ -2,6 +2,7 @@ package io.tidewater.log;
 
 import io.tidewater.core.Position;
 import io.tidewater.log.protocol.Limits;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
@@ -42,10 +43,10 @@ final class LogSettings {
 
     private static final long MIN_BUDGET_BYTES = 1 << 20;
 
-    /** The indexes then take at most about a twentieth of the node's memory. */
-    private static final int MEMORY_BYTES_PER_RECORD = 4;
+    /** Most pages of an index are stored, and only their summaries are on the heap. */
+    private static final int RECORDS_PER_INDEX_BYTE = 5;
 
-    private static final int MEMORY_BYTES_PER_PRODUCER = 8 << 10;
+    private static final int BYTES_PER_PRODUCER = 1 << 10;
 
     /** A bigger message would keep the follower from starting on it, and be a humongous object there. */
     private static final int MESSAGE_BYTES = 256 << 10;
@@ -61,11 +62,11 @@ final class LogSettings {
         long budget = given != 0 ? given : Math.max(availableDiskBytes / 4, MIN_BUDGET_BYTES);
         return new Limits(
                 budget,
-                context.memoryBytes() / MEMORY_BYTES_PER_RECORD,
-                context.memoryBytes() / MEMORY_BYTES_PER_PRODUCER,
+                context.bytesFor(MemoryShare.LOG_INDEXES) * RECORDS_PER_INDEX_BYTE,
+                context.bytesFor(MemoryShare.PRODUCERS) / BYTES_PER_PRODUCER,
                 Math.max(settings.get(UNREPLICATED_BYTES), MIN_BUDGET_BYTES),
                 Math.min(settings.get(WINDOW_BYTES), budget),
-                context.memoryBytes() / 6,
+                context.bytesFor(MemoryShare.MAPPED_LOG),
                 // A power of two, so that files can still be recycled when the budget differs a little after a restart.
                 (int) Long.highestOneBit(Math.clamp(budget / 8, 1 << 20, 64 << 20)),
                 Math.max(1, settings.get(UNMERGED_FILES)),

@@ -20,6 +20,7 @@ import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,7 @@ final class QueuedLogs implements PartitionLogs {
         this.thread = thread;
         this.node = node;
         this.world = world;
-        this.maxQueuedBytes = context.memoryBytes() / 32;
+        this.maxQueuedBytes = context.bytesFor(MemoryShare.LOG_QUEUE);
         this.refusals = context.metrics()
                 .counter("log_refusals_total{cause=\"queue\"}", "Writes refused before they were sequenced");
     }

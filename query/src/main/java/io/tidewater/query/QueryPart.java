@@ -10,6 +10,7 @@ import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
@@ -60,7 +61,7 @@ public final class QueryPart implements AutoCloseable {
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         DerivedPart derived = DerivedPart.start(
                 new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
-        Scans remembering = new RepeatedRollups(scans, cluster, node.memoryBytes() / 512);
+        Scans remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         return new QueryPart(scans, derived, new Coordinator(node, engine, cluster, readers, writer, systemTables));
     }

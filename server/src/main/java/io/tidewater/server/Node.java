@@ -39,6 +39,8 @@ import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
+import io.tidewater.spi.node.MemoryPlan;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -89,6 +91,8 @@ public final class Node implements AutoCloseable {
     private Node(Settings settings, Interposer interposer, ArrayDeque<AutoCloseable> started) {
         this.started = started;
         NodeSettings own = new NodeSettings(settings);
+        MemoryPlan.of(own.memoryBytes(), settings)
+                .checkFits(Runtime.getRuntime().maxMemory());
         SecuritySettings security = new SecuritySettings(settings, own.isOnLoopback());
         Member self = own.member(new SecureRandom().nextLong(1, Long.MAX_VALUE));
         Path directory = own(NodeFolder.claim(Path.of(settings.get(NodeSettings.DIRECTORY)), self.id()))
@@ -110,7 +114,7 @@ public final class Node implements AutoCloseable {
             nativeDoorway.enter(channel);
             dispatcher.attach(channel);
         });
-        routes.listen(web, own.httpAddress(), security.newDoorway(), own.memoryBytes() / 16);
+        routes.listen(web, own.httpAddress(), security.newDoorway(), context.bytesFor(MemoryShare.HTTP_BODIES));
 
         // The parts need one another in a circle, which these close once the later ones exist.
         CompletableFuture<DurableTables> durableTables = new CompletableFuture<>();

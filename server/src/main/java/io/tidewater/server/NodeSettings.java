@@ -30,7 +30,7 @@ final class NodeSettings {
     static final Setting<Long> MEMORY = Setting.bytes(
             "node.memory",
             "0",
-            "The memory that budgets are sized for, heap included; 0 means 2.5 times the largest heap");
+            "The memory that budgets are sized for, with the heap and the SQL engine's process; 0 means 2.5 times the largest heap");
 
     static final Setting<Boolean> REAL_TIME = Setting.flag(
             "node.real_time",

@@ -40,9 +40,9 @@ public final class TableFiles implements ParquetFiles {
     /** The last one used comes first, so that the collector can take those that only a peak needed. */
     private final Deque<SoftReference<SortingWriter.Workspace>> spaces = new LinkedBlockingDeque<>(MAX_IDLE_SPACES);
 
-    public TableFiles(Supplier<Path> newPath, long memoryBytes) {
+    public TableFiles(Supplier<Path> newPath, long sliceBytes) {
         this.newPath = newPath;
-        int rows = Math.clamp(memoryBytes / 2048, 1024, MAX_SLICE_ROWS);
+        int rows = Math.clamp(sliceBytes / 64, 1024, MAX_SLICE_ROWS);
         this.limit = new Slice.Limit(rows, 64L * rows);
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.objects.cache;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.cache.CacheSpace.Slot;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -41,7 +42,6 @@ public final class DiskCache implements FileCache, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
-    private static final int MEMORY_SHARE_FOR_FETCHES = 48;
 
     /** What the caches of all priorities have in common. */
     private record Shared(
@@ -81,7 +81,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
             Fetcher fetcher = new Fetcher(
                     store,
                     space,
-                    context.memoryBytes() / MEMORY_SHARE_FOR_FETCHES,
+                    context.bytesFor(MemoryShare.FILE_FETCHES),
                     context.settings().get(VERIFY_INTERVAL),
                     metrics);
             Threads trimmer = Threads.virtual("cache-trim");

@@ -9,6 +9,7 @@ import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
@@ -38,7 +39,7 @@ public final class ScanService implements Scans, AutoCloseable {
                 cache,
                 ConcurrentHashMap.newKeySet(),
                 timer,
-                new AtomicLong(node.memoryBytes() / 32),
+                new AtomicLong(node.bytesFor(MemoryShare.HELD_BACK_ROWS)),
                 new Semaphore(MAX_HEDGES));
         this.worker = worker;
         cluster.subscribe(this::abandonSilentNodes);

@@ -4,6 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.node.MemoryPlan;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
@@ -26,15 +28,13 @@ import org.apache.commons.io.file.PathUtils;
 
 /** DuckDB in a supervised child process. Each running statement has a thread here, and a connection to it. */
 public final class DuckEngine implements Engine, AutoCloseable {
-    private static final Setting<Long> MEMORY_BYTES = Setting.bytes(
-            "query.memory_bytes", "0", "Memory for running SQL, beyond which it spills; 0 is a quarter of node.memory");
     private static final Setting<Long> SPILL_BYTES = Setting.bytes(
             "query.spill_bytes", "32GiB", "Disk for sorts, joins and intermediate rows that outgrow memory");
     private static final Setting<Integer> THREADS =
             Setting.count("query.threads", 0, "Threads that one statement may use; 0 is node.cores, up to 16");
     private static final Setting<Integer> MAX_STATEMENTS = Setting.count(
             "query.max_statements", 256, "Statements and fragments that a node runs at once before it refuses more");
-    static final List<Setting<?>> SETTINGS = List.of(MEMORY_BYTES, SPILL_BYTES, THREADS, MAX_STATEMENTS);
+    static final List<Setting<?>> SETTINGS = List.of(MemoryPlan.SQL_BYTES, SPILL_BYTES, THREADS, MAX_STATEMENTS);
 
     /** A thread that aggregates or sorts needs about this much before it can spill. */
     private static final long BYTES_PER_THREAD = 128 << 20;
@@ -53,7 +53,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")),
-                new AtomicLong(node.memoryBytes() / 32),
+                new AtomicLong(node.bytesFor(MemoryShare.SPOOLS)),
                 new AtomicLong(spillBytes / 2));
         timer.setRemoveOnCancelPolicy(true);
         threads = new ThreadPoolExecutor(
@@ -64,13 +64,12 @@ public final class DuckEngine implements Engine, AutoCloseable {
                 new SynchronousQueue<>(),
                 Thread.ofPlatform().name("engine-", 0).daemon().factory());
 
-        long memoryBytes = node.settings().get(MEMORY_BYTES);
-        memoryBytes = memoryBytes == 0 ? node.memoryBytes() / 4 : memoryBytes;
+        MemoryPlan plan = MemoryPlan.of(node.memoryBytes(), node.settings());
         int width = node.settings().get(THREADS);
-        width = width == 0 ? Math.clamp(memoryBytes / BYTES_PER_THREAD, 1, Math.min(node.cores(), 16)) : width;
-        long maxBytes = memoryBytes + memoryBytes / 2 + (128 << 20);
+        width = width == 0 ? Math.clamp(plan.sqlBytes() / BYTES_PER_THREAD, 1, Math.min(node.cores(), 16)) : width;
         supervisor = new Supervisor(
-                new EngineLauncher(directory, memoryBytes, maxBytes, width, spillBytes / 2), node.metrics());
+                new EngineLauncher(directory, plan.sqlBytes(), plan.engineBytes(), width, spillBytes / 2),
+                node.metrics());
         statements = node.metrics().counter("engine_statements_total", "Statements and fragments run in DuckDB");
         node.metrics().gauge("engine_statements_running", "Statements that DuckDB is running", running::size);
     }

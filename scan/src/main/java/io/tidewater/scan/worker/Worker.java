@@ -18,6 +18,7 @@ import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotTier;
 import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.task.Threads;
@@ -58,8 +59,8 @@ public final class Worker implements AutoCloseable {
     private final LongAdder tasks;
 
     public Worker(NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
-        long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.memoryBytes() / 64);
-        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memoryBytes());
+        long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.bytesFor(MemoryShare.BACKLOG_STRETCH));
+        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.bytesFor(MemoryShare.SORTED_SLICE));
         copies = new BacklogCopies(
                 new BacklogCopies.Parts(cluster, hotTier, catalog, parquet, node.directory(), stretchBytes));
         node.metrics()
@@ -68,10 +69,10 @@ public final class Worker implements AutoCloseable {
                         "Local files that keep a long backlog cheap to query",
                         copies::sizeBytes);
         node.background().repeat("Copying long backlogs for scans", sweeper, HotKeys.SWEEP_MILLIS, copies::sweep);
-        HotKeys hotKeys = new HotKeys(hotTier, copies, node.memoryBytes() / 32);
-        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.memoryBytes() / 64);
+        HotKeys hotKeys = new HotKeys(hotTier, copies, node.bytesFor(MemoryShare.HOT_KEYS));
+        OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS));
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
-        KeptRollups rollups = new KeptRollups(node.memoryBytes() / 256);
+        KeptRollups rollups = new KeptRollups(node.bytesFor(MemoryShare.KEPT_ROLLUPS));
         this.tools = new TaskRun.Tools(
                 engine,
                 hotTier,

@@ -96,7 +96,7 @@ class TableFilesTest {
         node = new LoopbackNode("n1", directory, Map.of());
         engine = new DuckEngine(node.context());
         // Slices of 20,000 rows, and a name that is not to be read as a pattern.
-        files = new TableFiles(() -> directory.resolve("it's [" + FILES.incrementAndGet() + "]"), 20_000 * 2048);
+        files = new TableFiles(() -> directory.resolve("it's [" + FILES.incrementAndGet() + "]"), 20_000 * 64);
     }
 
     @AfterAll
@@ -161,7 +161,7 @@ class TableFilesTest {
         for (int partition = 0; partition < 6; partition++) {
             rows.addAll(SampleRows.batches(SampleRows.random(partition), OLD, partition, 3_000, 5_000));
         }
-        TableFiles oneSlice = new TableFiles(() -> directory.resolve(key), 1 << 30);
+        TableFiles oneSlice = new TableFiles(() -> directory.resolve(key), 32 << 20);
         List<Written> file = List.of(
                 oneSlice.seal(SampleRows.table(6, 4, keyFieldId, OLD), SampleRows.pinned(rows, PositionRanges.EMPTY)));
         String keys = "SELECT %s FROM f WHERE %s IS NOT NULL".formatted(key, key);

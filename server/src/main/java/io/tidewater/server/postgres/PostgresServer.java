@@ -9,6 +9,7 @@ import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.server.service.Services;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import java.io.BufferedInputStream;
@@ -87,7 +88,7 @@ public final class PostgresServer implements AutoCloseable {
         this.tls = tls;
         statementMillis = node.settings().get(STATEMENT_MILLIS);
         places = new Semaphore(node.settings().get(MAX_CONNECTIONS));
-        freeBytes = new AtomicLong(Math.max(MIN_BUDGET_BYTES, node.memoryBytes() / 24));
+        freeBytes = new AtomicLong(Math.max(MIN_BUDGET_BYTES, node.bytesFor(MemoryShare.POSTGRES_MESSAGES)));
         try {
             listener = new ServerSocket(address.getPort(), MAX_LOGGING_IN, address.getAddress());
         } catch (IOException e) {

@@ -17,6 +17,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,9 +67,9 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     public FairLogs(NodeContext node, PartitionLogs logs) {
         this.nodeId = node.nodeId();
         this.logs = logs;
-        this.maxWaitingBytes = node.memoryBytes() / 32;
-        this.window =
-                new WriteWindow(MIN_WINDOW_BYTES_PER_CORE * node.cores(), node.memoryBytes() / 64, System.nanoTime());
+        this.maxWaitingBytes = node.bytesFor(MemoryShare.WAITING_WRITES);
+        this.window = new WriteWindow(
+                MIN_WINDOW_BYTES_PER_CORE * node.cores(), node.bytesFor(MemoryShare.WRITE_WINDOW), System.nanoTime());
         this.refusals = node.metrics()
                 .counter("log_refusals_total{cause=\"busy\"}", "Writes refused before they were sequenced");
         node.metrics().gauge("write_queue_bytes", "Writes that wait for their turn at the log", this::waitingBytes);

@@ -9,7 +9,7 @@ import java.nio.file.Path;
  * @param runId names this run of this process, and is drawn at random
  * @param directory holds all the node's state; each part keeps to a folder of its own in it
  * @param cores what pools are sized from
- * @param memoryBytes the whole process's budget, heap included, from which defaults are sized
+ * @param memoryBytes the whole budget, with the heap and the SQL engine's process, which {@link MemoryPlan} divides
  */
 public record NodeContext(
         String nodeId,
@@ -31,5 +31,9 @@ public record NodeContext(
             Metrics metrics,
             Peers peers) {
         this(nodeId, runId, directory, cores, memoryBytes, settings, metrics, peers, new Background(metrics));
+    }
+
+    public long bytesFor(MemoryShare share) {
+        return share.of(memoryBytes);
     }
 }
