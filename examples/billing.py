@@ -8,10 +8,17 @@ import sys
 import tidewater
 
 TOTALS = """
-    SELECT meter_id, sum(energy_wh)::BIGINT AS wh FROM billed_readings
-    WHERE ts >= $1::TIMESTAMP AND ts < $2::TIMESTAMP GROUP BY meter_id ORDER BY meter_id
+    SELECT meter_id, sum(energy_wh * cents_per_kwh / 1000)::BIGINT AS cents
+    FROM billed_readings JOIN tariffs ON ts >= valid_from AND ts < valid_until
+    GROUP BY meter_id ORDER BY meter_id
 """
-JANUARY = ["2027-01-01", "2027-02-01"]
+
+
+def durable_cut(client: tidewater.Client, table: str) -> str:
+    durable = client.watermarks(table)["durable"]
+    if durable["token"] is None:
+        sys.exit(f"Some partitions cannot prove their position now: {durable['behind']}")
+    return str(durable["token"])
 
 
 def main(url: str = "http://127.0.0.1:7401") -> None:
@@ -21,6 +28,11 @@ def main(url: str = "http://127.0.0.1:7401") -> None:
             (meter_id BIGINT NOT NULL, ts TIMESTAMP NOT NULL, energy_wh BIGINT)
             WITH (time = 'ts', key = 'meter_id')
         """)
+        client.query("""
+            CREATE TABLE IF NOT EXISTS tariffs (valid_from TIMESTAMP, valid_until TIMESTAMP, cents_per_kwh INT)
+        """)
+        tariff = {"valid_from": "2027-01-01", "valid_until": "2027-02-01", "cents_per_kwh": 30}
+        client.producer("tariffs", "pricing").write([tariff], "durable")
         producer = client.producer("billed_readings", "head-end-1")
 
         # A durable acknowledgment means that the rows are in Iceberg, so the head-end may drop its own copy.
@@ -28,17 +40,16 @@ def main(url: str = "http://127.0.0.1:7401") -> None:
             [{"meter_id": meter, "ts": "2027-01-15T12:00:00", "energy_wh": 500} for meter in (1, 2)], "durable"
         )
 
-        # The durable watermark is a cut. Keep it with the bill.
-        durable = client.watermarks("billed_readings")["durable"]
-        if durable["token"] is None:
-            sys.exit(f"Some partitions cannot prove their position now: {durable['behind']}")
-        bill = client.query(TOTALS, JANUARY, at=durable["token"])
+        # The durable watermarks are cuts. Keep them with the bill.
+        tariffs, billed = durable_cut(client, "tariffs"), durable_cut(client, "billed_readings")
+        bill = client.query(TOTALS, at=[billed, tariffs])
         print("The bill:", bill.to_dicts())
 
-        # A late reading changes today's totals, but not what the bill's cut holds.
-        late = producer.write([{"meter_id": 1, "ts": "2027-01-20T12:00:00", "energy_wh": 70}])
-        print("With the late reading:", client.query(TOTALS, JANUARY, after=late).to_dicts())
-        print("The bill again:", client.query(TOTALS, JANUARY, at=bill.cut).to_dicts())
+        # The next bill reads on from that cut, so it has each late reading once, and reads nothing else.
+        producer.write([{"meter_id": 1, "ts": "2027-01-20T12:00:00", "energy_wh": 700}], "durable")
+        latest = durable_cut(client, "billed_readings")
+        print("The next bill:", client.query(TOTALS, since=billed, at=[latest, tariffs]).to_dicts())
+        print("The first bill again:", client.query(TOTALS, at=bill.cut).to_dicts())
 
 
 if __name__ == "__main__":

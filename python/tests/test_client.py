@@ -110,3 +110,14 @@ def test_parameters_keep_their_values(client, table):
     found = client.query(f"SELECT raw, ts FROM {table} WHERE wh > $1 AND raw = $2", [decimal.Decimal("499.5"), raw])
 
     assert found.to_dicts() == [{"raw": raw, "ts": noon}]
+
+
+def test_a_follower_resumes_with_each_row_once(client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    client.query(f"INSERT INTO {table} VALUES (1)")
+    first = next(client.follow(f"SELECT id FROM {table}"))
+    client.query(f"INSERT INTO {table} VALUES (2)")
+
+    second = next(client.follow(f"SELECT id FROM {table}", since=first.cut))
+
+    assert [first.to_dicts(), second.to_dicts()] == [[{"id": 1}], [{"id": 2}]]

@@ -68,8 +68,8 @@ def test_the_billing_example(run, cluster):
         for line in run(sys.executable, str(ROOT / "examples/billing.py"), cluster.urls[0]).splitlines()
     )
 
-    assert bill == again == "[{'meter_id': 1, 'wh': 500}, {'meter_id': 2, 'wh': 500}]"
-    assert "570" in with_late
+    assert bill == again == "[{'meter_id': 1, 'cents': 15}, {'meter_id': 2, 'cents': 15}]"
+    assert with_late == "[{'meter_id': 1, 'cents': 21}]"
 
 
 def test_the_dashboard_example(run, cluster):

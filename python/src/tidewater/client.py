@@ -2,7 +2,7 @@
 
 import json
 import uuid
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from os import PathLike
 from types import TracebackType
@@ -64,6 +64,8 @@ class Client:
         *,
         after: Tokens = (),
         at: Tokens = (),
+        since: Tokens = (),
+        follow: str | None = None,
         stale_ok: bool = False,
         timeout: float | None = None,
     ) -> Result:
@@ -74,6 +76,8 @@ class Client:
                 "params": [to_parameter(value) for value in params],
                 "after": _texts(after),
                 "at": _texts(at),
+                "since": _texts(since),
+                "follow": follow,
                 "stale_ok": stale_ok,
                 "format": "arrow",
             }
@@ -90,6 +94,16 @@ class Client:
         metadata = table.schema.metadata
         behind = [(late["table"], late["partition"]) for late in json.loads(metadata[b"tidewater.behind"])]
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
+
+    def follow(
+        self, sql: str, params: Sequence[object] = (), *, since: Tokens = (), level: str = "replicated"
+    ) -> Iterator[Result]:
+        """Runs a SELECT on each set of a table's new rows, for ever. To resume, pass the last `cut` as `since`."""
+        while True:
+            result = self.query(sql, params, since=since, follow=level)
+            since = result.cut
+            if result.arrow.num_rows:
+                yield result
 
     def wait(self, tokens: Tokens, stage: str, *, timeout: float | None = None) -> None:
         """Returns once a stage, such as "durable" or "view:NAME", has passed the tokens."""

@@ -34,6 +34,9 @@ final class SqlCommand extends Subcommand {
     @Option(names = "--at", paramLabel = "TOKEN", description = "Read exactly this cut.")
     private List<String> at = new ArrayList<>();
 
+@Option(names = "--since", paramLabel = "TOKEN", description = "Read only the rows after this cut.")
+private List<String> since = new ArrayList<>();
+
     @Option(
             names = "--format",
             paramLabel = "F",
@@ -63,6 +66,7 @@ final class SqlCommand extends Subcommand {
         ObjectNode options = Api.object().put("stale_ok", staleOk);
         after.forEach(options.putArray("after")::add);
         at.forEach(options.putArray("at")::add);
+since.forEach(options.putArray("since")::add);
         if (level != null) {
             options.put("level", level);
         }

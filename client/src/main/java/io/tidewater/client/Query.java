@@ -27,7 +27,9 @@ public final class Query {
     private final List<@Nullable Object> params;
     private List<Token> after = List.of();
     private List<Token> at = List.of();
-    private boolean staleOk;
+    private List<Token> since = List.of();
+private @Nullable Level follow;
+private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
 
@@ -68,7 +70,21 @@ public final class Query {
         return copy;
     }
 
-    /** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
+    /** The tables of these cuts are read only from there on. */
+public Query since(Token... tokens) {
+Query copy = copy();
+copy.since = Stream.concat(since.stream(), Stream.of(tokens)).toList();
+return copy;
+}
+
+/** Waits up to half of the timeout for rows of this level after {@link #since}, and reads up to its watermark. */
+public Query follow(Level value) {
+Query copy = copy();
+copy.follow = value;
+return copy;
+}
+
+/** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
     public Query staleOk() {
         Query copy = copy();
         copy.staleOk = true;
@@ -98,7 +114,7 @@ public final class Query {
     }
 
     QueryRequest toRequest(int timeoutMillis) {
-        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis);
+        return new QueryRequest(sql, params, after, at, staleOk, level, timeoutMillis, since, follow);
     }
 
     @Override
@@ -110,6 +126,8 @@ public final class Query {
         Query copy = new Query(sql, params);
         copy.after = after;
         copy.at = at;
+copy.since = since;
+copy.follow = follow;
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;

@@ -1,5 +1,9 @@
 package io.tidewater.cuts;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import io.tidewater.core.Position;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -29,7 +33,10 @@ import java.util.stream.Stream;
 
 /** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
 public final class Stages implements Cuts {
-    private final Fanout fanout;
+    /** A follower looks again this often, which notices a leader that has gone silent. */
+private static final long FOLLOW_MILLIS = 2_000;
+
+private final Fanout fanout;
     private final Cluster cluster;
     private final Tables tables;
     private final LeaderRouter router;
@@ -106,7 +113,27 @@ public final class Stages implements Cuts {
         return progress(tableId, deadline).thenApplyAsync(TableProgress::toWatermarks, executor);
     }
 
-    public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
+    @Override
+public CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline) {
+return progress(tableId, deadline).thenComposeAsync(seen -> {
+Token token = Objects.requireNonNull(seen.toWatermarks().stages().get(stage)).token();
+Cut cut = token == null ? null : token.cuts().getFirst();
+if (cut != null && (wait.hasPassed() || hasRowsBeyond(cut, positions))) {
+return CompletableFuture.completedFuture(cut);
+}
+if (wait.hasPassed()) {
+throw new TidewaterException(ErrorCode.UNAVAILABLE, "Some partitions cannot prove their position in %s now".formatted(stage));
+}
+// A figure can become provable without any stage moving.
+return awaitChange(seen, wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS)).thenCompose(_ -> watermarkBeyond(tableId, stage, positions, wait, deadline));
+}, executor);
+}
+
+private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
+return IntStream.range(0, cut.partitionCount()).anyMatch(partition -> positions == null || positions.length != cut.partitionCount() ? Position.index(cut.position(partition)) > 0 : cut.position(partition) > positions[partition]);
+}
+
+public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
                 .thenCompose(table -> ProgressCollector.collect(
                         fanout, router, table, memoryOf(table), chooser.knownFloors(tableId), deadline));

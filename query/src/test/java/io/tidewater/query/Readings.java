@@ -130,7 +130,7 @@ final class Readings {
                 .toList();
         return node.derived()
                 .views()
-                .partials(new Views.Read(table, view, plan, cut, keyFilters, rowFilters), deadline());
+                .partials(new Views.Read(table, view, plan, cut, null, keyFilters, rowFilters), deadline());
     }
 
     static List<List<Object>> recompute(StageCluster cluster, ViewDefinition view, Cut cut, String where) {
@@ -147,7 +147,7 @@ final class Readings {
 
     static BatchStream hits(StageCluster cluster, String nodeId, String search, Cut cut) {
         Searches.Read read = new Searches.Read(
-                cluster.table.definition(), INDEX, search, cut, allColumns(cluster, cut), List.of(), null, null);
+                cluster.table.definition(), INDEX, search, cut, null, allColumns(cluster, cut), List.of(), null, null);
         return cluster.node(nodeId).derived().searches().matches(read, deadline());
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.core.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -79,6 +80,11 @@ class SqlRefusalsTest {
     }
 
     private record LatestCuts(TableModel table) implements Cuts {
+@Override
+public CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long[] positions, Deadline wait, Deadline deadline) {
+throw new UnsupportedOperationException();
+}
+
         @Override
         public CompletableFuture<Chosen> choose(
                 long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline) {

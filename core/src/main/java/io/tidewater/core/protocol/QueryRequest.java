@@ -1,6 +1,7 @@
 package io.tidewater.core.protocol;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param after the result includes at least these rows
  * @param at if not empty, the result is read at exactly this cut
  * @param level for INSERT
+ * @param since the tables of these cuts are read only from there on
+ * @param follow if given, the result is read at this stage's watermark, once that has passed {@code since}
  */
 public record QueryRequest(
         String sql,
@@ -24,8 +27,12 @@ public record QueryRequest(
         List<Token> at,
         boolean staleOk,
         Level level,
-        int timeoutMillis) {
-    public QueryRequest {
+        int timeoutMillis,
+List<Token> since,
+@Nullable Level follow) {
+public QueryRequest {
+// A client of an earlier release sends none.
+since = List.copyOf(requireNonNullElse(since, List.of()));
         requireNonNull(sql, "sql");
         requireNonNull(params, "params");
         after = List.copyOf(after);
@@ -33,9 +40,13 @@ public record QueryRequest(
         requireNonNull(level, "level");
     }
 
-    public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
+    public QueryRequest(String sql, List<@Nullable Object> params, List<Token> after, List<Token> at, boolean staleOk, Level level, int timeoutMillis) {
+this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null);
+}
+
+public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
         List<@Nullable Object> changed = new ArrayList<>(params);
         changed.replaceAll(change);
-        return new QueryRequest(sql, changed, after, at, staleOk, level, timeoutMillis);
+        return new QueryRequest(sql, changed, after, at, staleOk, level, timeoutMillis, since, follow);
     }
 }

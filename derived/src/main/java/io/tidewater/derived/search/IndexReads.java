@@ -56,7 +56,12 @@ public final class IndexReads implements Searches {
         Selection selection = new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
 
         List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
-        PieceReader.Rest tested = uncovered -> {
+        PositionRanges only = read.only();
+if (only != null) {
+Supplier<BatchStream> found = () -> raw.compute(test(read, null), read.cut(), only, deadline);
+return summary == null ? found.get() : summarize(summary, hitColumns, found, deadline);
+}
+PieceReader.Rest tested = uncovered -> {
             Supplier<BatchStream> rest = rest(read, uncovered, deadline);
             return rest == null ? null : rest.get();
         };

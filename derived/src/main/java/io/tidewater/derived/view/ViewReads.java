@@ -39,7 +39,11 @@ public final class ViewReads implements Views {
         long storageId = ViewKind.storageId(read.table(), read.view());
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
         PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
-        if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
+        PositionRanges only = read.only();
+if (only != null) {
+return new Concatenation(columns).add(() -> fromRows.open(only));
+}
+if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
             return PieceReader.withoutPieces(cut, columns, fromRows);
         }
         ViewLayout layout = kind.layout();

@@ -1,5 +1,6 @@
 package io.tidewater.server.api;
 
+import io.tidewater.core.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
@@ -34,7 +35,7 @@ public final class SqlEndpoint {
     }
 
     private void run(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "sql", "params", "after", "at", "stale_ok", "level", "format");
+        Arguments arguments = Arguments.ofBody(exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
         List<@Nullable Object> params = new ArrayList<>();
         arguments.list("params").forEach(value -> params.add(parameter(value)));
         Deadline deadline = arguments.deadline();
@@ -49,7 +50,7 @@ public final class SqlEndpoint {
                             arguments.tokens("at"),
                             arguments.flag("stale_ok"),
                             arguments.level(),
-                            deadline.remainingMillis());
+                            deadline.remainingMillis(), arguments.tokens("since"), arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
                     try (QueryResult result = services.sql().execute(request, exchange.access())) {
                         exchange.whenAbandoned().thenRun(result::close);
                         answer(exchange, result, format);

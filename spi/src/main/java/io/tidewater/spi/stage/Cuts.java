@@ -1,5 +1,6 @@
 package io.tidewater.spi.stage;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -21,5 +22,8 @@ public interface Cuts {
     CompletableFuture<Chosen> choose(
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
 
-    CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
+    /** A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends. */
+CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
+
+CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
 }

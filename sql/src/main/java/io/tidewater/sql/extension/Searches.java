@@ -1,5 +1,6 @@
 package io.tidewater.sql.extension;
 
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
@@ -19,6 +20,7 @@ public interface Searches {
     /**
      * One search.
      *
+     * @param only if given, just the rows in these ranges
      * @param columns at least one, from the cut's schema version, {@link Column#PARTITION} and {@link Column#POSITION}
      * @param filters rows that fail one may be left out, or may not
      * @param summary if given, the result is that of this statement on disjoint sets of the hits. It has a rollup only if
@@ -30,6 +32,7 @@ public interface Searches {
             IndexDefinition index,
             String query,
             Cut cut,
+@Nullable PositionRanges only,
             List<Column> columns,
             List<ColumnFilter> filters,
             ScanRequest.@Nullable Fragment summary,

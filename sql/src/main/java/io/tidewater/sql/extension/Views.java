@@ -1,5 +1,7 @@
 package io.tidewater.sql.extension;
 
+import org.jspecify.annotations.Nullable;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.BatchStream;
@@ -14,6 +16,7 @@ public interface Views {
     /**
      * One reading of a view. Whatever fails a filter may be left out, or may not.
      *
+     * @param only if given, just the rows in these ranges
      * @param keyFilters on keys, by the field IDs of {@link ViewPlan#partialColumns}
      * @param rowFilters what those imply for the table's own rows, by the table's field IDs
      */
@@ -22,6 +25,7 @@ public interface Views {
             ViewDefinition view,
             ViewPlan plan,
             Cut cut,
+@Nullable PositionRanges only,
             List<ColumnFilter> keyFilters,
             List<ColumnFilter> rowFilters) {}
 

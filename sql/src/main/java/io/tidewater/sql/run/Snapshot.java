@@ -1,5 +1,12 @@
 package io.tidewater.sql.run;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.Arrays;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -26,6 +33,8 @@ final class Snapshot {
     private final long smallRows;
     private final RunningQuery query;
     private final Readers readers;
+private final Since since;
+private final List<Token> at;
     private final Deadline fresh = Deadline.afterMillis(FRESH_MILLIS);
 
     /** Blocks until the cuts are chosen. A table of up to {@code smallRows} counts as small. */
@@ -34,16 +43,35 @@ final class Snapshot {
         this.smallRows = smallRows;
         this.query = query;
         this.readers = readers;
-        chosen.putAll(choose(tableIds));
-    }
+        QueryRequest request = query.request();
+since = new Since(request.since(), tableIds);
+at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
+chosen.putAll(choose(tableIds));
+}
+
+private Token awaitNewRows(Level level, Set<Long> tableIds) {
+if (level == Level.ACCEPTED || tableIds.size() != 1 || !query.request().at().isEmpty()) {
+throw new TidewaterException(ErrorCode.INVALID_REQUEST, "'follow' is replicated or durable, and takes a statement on one table, without 'at'");
+}
+long tableId = tableIds.iterator().next();
+long[] start = since.positions(tableId);
+Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
+Cut end = query.await(readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()));
+// The start may be a replicated cut, which the durable watermark has yet to reach.
+long[] positions = end.positions().clone();
+if (start != null && start.length == positions.length) {
+Arrays.setAll(positions, partition -> Math.max(positions[partition], start[partition]));
+}
+return Token.of(List.of(end.withPositions(positions)));
+}
 
     /**
      * Moves to the latest cuts if the statement has waited long since it chose these. Rows of an old cut cost more to read, which
      * would keep a backlog of queries from ever clearing. Call it before any row is read.
      */
     void renewIfOld() {
-        if (fresh.hasPassed() && query.request().at().isEmpty()) {
-            choose(chosen.keySet()).forEach((tableId, latest) -> {
+        if (fresh.hasPassed() && at.isEmpty()) {
+choose(chosen.keySet()).forEach((tableId, latest) -> {
                 // The plan was made for the first cut's schema.
                 if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()) {
                     chosen.put(tableId, latest);
@@ -54,13 +82,14 @@ final class Snapshot {
 
     private Map<Long, Cuts.Chosen> choose(Collection<Long> tableIds) {
         QueryRequest request = query.request();
-        Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
+        List<Token> after = Stream.concat(request.after().stream(), request.since().stream()).toList();
+Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
         for (long tableId : tableIds) {
             choices.computeIfAbsent(
                     tableId,
                     _ -> readers.cuts()
                             .get()
-                            .choose(tableId, request.after(), request.at(), request.staleOk(), query.deadline()));
+                            .choose(tableId, after, at, request.staleOk(), query.deadline()));
         }
         Map<Long, Cuts.Chosen> cuts = new LinkedHashMap<>();
         choices.forEach((tableId, choice) -> cuts.put(tableId, query.await(choice)));
@@ -71,7 +100,12 @@ final class Snapshot {
         return Objects.requireNonNull(chosen.get(tableId)).cut();
     }
 
-    Token token() {
+    /** The rows to read, or null for all up to the cut. */
+@Nullable PositionRanges only(long tableId) {
+return since.upTo(cut(tableId));
+}
+
+Token token() {
         return Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
     }
 

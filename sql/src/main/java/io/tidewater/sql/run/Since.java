@@ -1,0 +1,50 @@
+package io.tidewater.sql.run;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The cuts from which a statement reads on. A table that has none is read whole. */
+final class Since {
+    private final Map<Long, Cut> cuts = new HashMap<>();
+
+    /** Whatever could silently read more or fewer rows than were meant is refused. */
+    Since(List<Token> tokens, Collection<Long> tableIds) {
+        for (Token token : tokens) {
+            if (!token.marks().isEmpty() || token.cuts().size() != 1) {
+                throw invalid("A 'since' token must be the cut of one table: a watermark's token, or the cut of a query"
+                        + " that read only that table");
+            }
+            Cut cut = token.cuts().getFirst();
+            if (!tableIds.contains(cut.tableId())) {
+                throw invalid("A 'since' token is of a table that the statement does not read");
+            }
+            if (cuts.put(cut.tableId(), cut) != null) {
+                throw invalid("Two 'since' tokens are of the same table");
+            }
+        }
+    }
+
+    long @Nullable [] positions(long tableId) {
+        Cut cut = cuts.get(tableId);
+        return cut == null ? null : cut.positions();
+    }
+
+    /** Null if all of the table is read. */
+    @Nullable
+    PositionRanges upTo(Cut end) {
+        long[] start = positions(end.tableId());
+        return start == null ? null : PositionRanges.between(start, end.positions());
+    }
+
+    private static TidewaterException invalid(String message) {
+        return new TidewaterException(ErrorCode.INVALID_TOKEN, message);
+    }
+}
