@@ -1,9 +1,9 @@
 package io.tidewater.cli;
 
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.core.schema.Identifiers;
@@ -23,8 +23,11 @@ import picocli.CommandLine.Parameters;
 final class FollowCommand extends Subcommand {
     private static final long TIMEOUT_MILLIS = 60_000;
 
-/** It keeps every digit. */
-private static final JsonMapper EXACT = JsonMapper.builder().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS).disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES).build();
+    /** It keeps every digit. */
+    private static final JsonMapper EXACT = JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
 
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
     private String table;
@@ -53,7 +56,8 @@ private static final JsonMapper EXACT = JsonMapper.builder().enable(Deserializat
                 .put("follow", level)
                 .put("since", since);
         for (long left = lines; left > 0 && !out().checkError(); ) {
-            JsonNode answer = EXACT.readTree(api.postForStream("/v1/sql", request).body());
+            JsonNode answer =
+                    EXACT.readTree(api.postForStream("/v1/sql", request).body());
             request.set("since", answer.get("cut"));
             if (!answer.path("rows").isEmpty()) {
                 out().println(answer);

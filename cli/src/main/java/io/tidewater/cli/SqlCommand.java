@@ -34,8 +34,8 @@ final class SqlCommand extends Subcommand {
     @Option(names = "--at", paramLabel = "TOKEN", description = "Read exactly this cut.")
     private List<String> at = new ArrayList<>();
 
-@Option(names = "--since", paramLabel = "TOKEN", description = "Read only the rows after this cut.")
-private List<String> since = new ArrayList<>();
+    @Option(names = "--since", paramLabel = "TOKEN", description = "Read only the rows after this cut.")
+    private List<String> since = new ArrayList<>();
 
     @Option(
             names = "--format",
@@ -66,7 +66,7 @@ private List<String> since = new ArrayList<>();
         ObjectNode options = Api.object().put("stale_ok", staleOk);
         after.forEach(options.putArray("after")::add);
         at.forEach(options.putArray("at")::add);
-since.forEach(options.putArray("since")::add);
+        since.forEach(options.putArray("since")::add);
         if (level != null) {
             options.put("level", level);
         }

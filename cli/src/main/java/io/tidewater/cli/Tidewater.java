@@ -42,7 +42,7 @@ public final class Tidewater {
             StatusCommand.class,
             SqlCommand.class,
             LoadCommand.class,
-FollowCommand.class,
+            FollowCommand.class,
             WatermarksCommand.class,
             WaitCommand.class,
             Bench.class,

@@ -28,8 +28,8 @@ public final class Query {
     private List<Token> after = List.of();
     private List<Token> at = List.of();
     private List<Token> since = List.of();
-private @Nullable Level follow;
-private boolean staleOk;
+    private @Nullable Level follow;
+    private boolean staleOk;
     private Level level = Level.REPLICATED;
     private @Nullable Duration timeout;
 
@@ -71,20 +71,20 @@ private boolean staleOk;
     }
 
     /** The tables of these cuts are read only from there on. */
-public Query since(Token... tokens) {
-Query copy = copy();
-copy.since = Stream.concat(since.stream(), Stream.of(tokens)).toList();
-return copy;
-}
+    public Query since(Token... tokens) {
+        Query copy = copy();
+        copy.since = Stream.concat(since.stream(), Stream.of(tokens)).toList();
+        return copy;
+    }
 
-/** Waits up to half of the timeout for rows of this level after {@link #since}, and reads up to its watermark. */
-public Query follow(Level value) {
-Query copy = copy();
-copy.follow = value;
-return copy;
-}
+    /** Waits up to half of the timeout for rows of this level after {@link #since}, and reads up to its watermark. */
+    public Query follow(Level value) {
+        Query copy = copy();
+        copy.follow = value;
+        return copy;
+    }
 
-/** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
+    /** A partition that cannot be reached is read at an older position and listed in {@link QueryResult#behind}. */
     public Query staleOk() {
         Query copy = copy();
         copy.staleOk = true;
@@ -126,8 +126,8 @@ return copy;
         Query copy = new Query(sql, params);
         copy.after = after;
         copy.at = at;
-copy.since = since;
-copy.follow = follow;
+        copy.since = since;
+        copy.follow = follow;
         copy.staleOk = staleOk;
         copy.level = level;
         copy.timeout = timeout;

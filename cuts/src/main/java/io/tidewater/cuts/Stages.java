@@ -1,12 +1,9 @@
 package io.tidewater.cuts;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import io.tidewater.core.Position;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
@@ -23,20 +20,23 @@ import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Watermarks, waits and cuts for any table, from any node. Nothing here blocks. */
 public final class Stages implements Cuts {
     /** A follower looks again this often, which notices a leader that has gone silent. */
-private static final long FOLLOW_MILLIS = 2_000;
+    private static final long FOLLOW_MILLIS = 2_000;
 
-private final Fanout fanout;
+    private final Fanout fanout;
     private final Cluster cluster;
     private final Tables tables;
     private final LeaderRouter router;
@@ -63,7 +63,7 @@ private final Fanout fanout;
 
         LeaderFigures figures = new LeaderFigures(cluster, sources);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
-        timer.scheduleWithFixedDelay(figures::tick, 0, LeaderFigures.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        node.background().repeat("Sampling lag", timer, LeaderFigures.TICK_MILLIS, figures::tick);
         node.metrics()
                 .gauge(
                         "stage_waiters",
@@ -114,26 +114,40 @@ private final Fanout fanout;
     }
 
     @Override
-public CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline) {
-return progress(tableId, deadline).thenComposeAsync(seen -> {
-Token token = Objects.requireNonNull(seen.toWatermarks().stages().get(stage)).token();
-Cut cut = token == null ? null : token.cuts().getFirst();
-if (cut != null && (wait.hasPassed() || hasRowsBeyond(cut, positions))) {
-return CompletableFuture.completedFuture(cut);
-}
-if (wait.hasPassed()) {
-throw new TidewaterException(ErrorCode.UNAVAILABLE, "Some partitions cannot prove their position in %s now".formatted(stage));
-}
-// A figure can become provable without any stage moving.
-return awaitChange(seen, wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS)).thenCompose(_ -> watermarkBeyond(tableId, stage, positions, wait, deadline));
-}, executor);
-}
+    public CompletableFuture<Cut> watermarkBeyond(
+            long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline) {
+        return progress(tableId, deadline)
+                .thenComposeAsync(
+                        seen -> {
+                            Token token = Objects.requireNonNull(
+                                            seen.toWatermarks().stages().get(stage))
+                                    .token();
+                            Cut cut = token == null ? null : token.cuts().getFirst();
+                            if (cut != null && (wait.hasPassed() || hasRowsBeyond(cut, positions))) {
+                                return CompletableFuture.completedFuture(cut);
+                            }
+                            if (wait.hasPassed()) {
+                                throw new TidewaterException(
+                                        ErrorCode.UNAVAILABLE,
+                                        "Some partitions cannot prove their position in %s now".formatted(stage));
+                            }
+                            // A figure can become provable without any stage moving.
+                            return awaitChange(
+                                            seen,
+                                            wait.atMostMillis(cut == null ? LeaderFigures.TICK_MILLIS : FOLLOW_MILLIS))
+                                    .thenCompose(_ -> watermarkBeyond(tableId, stage, positions, wait, deadline));
+                        },
+                        executor);
+    }
 
-private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
-return IntStream.range(0, cut.partitionCount()).anyMatch(partition -> positions == null || positions.length != cut.partitionCount() ? Position.index(cut.position(partition)) > 0 : cut.position(partition) > positions[partition]);
-}
+    private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
+        return IntStream.range(0, cut.partitionCount())
+                .anyMatch(partition -> positions == null || positions.length != cut.partitionCount()
+                        ? Position.index(cut.position(partition)) > 0
+                        : cut.position(partition) > positions[partition]);
+    }
 
-public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
+    public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
                 .thenCompose(table -> ProgressCollector.collect(
                         fanout, router, table, memoryOf(table), chooser.knownFloors(tableId), deadline));

@@ -1,9 +1,9 @@
 package io.tidewater.query;
 
-import io.tidewater.core.Cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -80,10 +80,11 @@ class SqlRefusalsTest {
     }
 
     private record LatestCuts(TableModel table) implements Cuts {
-@Override
-public CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long[] positions, Deadline wait, Deadline deadline) {
-throw new UnsupportedOperationException();
-}
+        @Override
+        public CompletableFuture<Cut> watermarkBeyond(
+                long tableId, String stage, long[] positions, Deadline wait, Deadline deadline) {
+            throw new UnsupportedOperationException();
+        }
 
         @Override
         public CompletableFuture<Chosen> choose(

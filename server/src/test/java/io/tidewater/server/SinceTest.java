@@ -48,7 +48,8 @@ class SinceTest {
         client.query("CREATE MATERIALIZED VIEW v AS SELECT note, count(*) AS n FROM r GROUP BY 1");
         client.query("CREATE SEARCH INDEX words ON r (note)");
         client.query("INSERT INTO tariff VALUES (10)");
-        client.query(Query.of("INSERT INTO r SELECT range, 'oil' FROM range(100000)").level(Level.DURABLE));
+        client.query(
+                Query.of("INSERT INTO r SELECT range, 'oil' FROM range(100000)").level(Level.DURABLE));
         Token first = client.query("SELECT count(*) FROM r").cut();
         client.query("INSERT INTO r VALUES (1, 'oil'), (2, 'oil')");
         Token second = client.query("SELECT count(*) FROM r").cut();
@@ -87,8 +88,8 @@ class SinceTest {
         assertThat(idle.toList()).isEmpty();
 
         CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> LongStream.range(0, 20)
-                .forEach(id -> client.query(
-                        Query.of("INSERT INTO %s VALUES ($1)".formatted(table), id).level(level))));
+                .forEach(id -> client.query(Query.of("INSERT INTO %s VALUES ($1)".formatted(table), id)
+                        .level(level))));
         List<Long> seen = new ArrayList<>();
         for (Token cut = idle.cut(); seen.size() < 20; ) {
             QueryResult rows = client.query(next.since(cut));
@@ -97,7 +98,9 @@ class SinceTest {
         }
         writing.join();
 
-        assertThat(seen).containsExactlyInAnyOrderElementsOf(LongStream.range(0, 20).boxed().toList());
+        assertThat(seen)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.range(0, 20).boxed().toList());
     }
 
     private static String rows(Query query) {

@@ -28,11 +28,11 @@ public record QueryRequest(
         boolean staleOk,
         Level level,
         int timeoutMillis,
-List<Token> since,
-@Nullable Level follow) {
-public QueryRequest {
-// A client of an earlier release sends none.
-since = List.copyOf(requireNonNullElse(since, List.of()));
+        List<Token> since,
+        @Nullable Level follow) {
+    public QueryRequest {
+        // A client of an earlier release sends none.
+        since = List.copyOf(requireNonNullElse(since, List.of()));
         requireNonNull(sql, "sql");
         requireNonNull(params, "params");
         after = List.copyOf(after);
@@ -40,11 +40,18 @@ since = List.copyOf(requireNonNullElse(since, List.of()));
         requireNonNull(level, "level");
     }
 
-    public QueryRequest(String sql, List<@Nullable Object> params, List<Token> after, List<Token> at, boolean staleOk, Level level, int timeoutMillis) {
-this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null);
-}
+    public QueryRequest(
+            String sql,
+            List<@Nullable Object> params,
+            List<Token> after,
+            List<Token> at,
+            boolean staleOk,
+            Level level,
+            int timeoutMillis) {
+        this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null);
+    }
 
-public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
+    public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
         List<@Nullable Object> changed = new ArrayList<>(params);
         changed.replaceAll(change);
         return new QueryRequest(sql, changed, after, at, staleOk, level, timeoutMillis, since, follow);

@@ -57,11 +57,11 @@ public final class IndexReads implements Searches {
 
         List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
         PositionRanges only = read.only();
-if (only != null) {
-Supplier<BatchStream> found = () -> raw.compute(test(read, null), read.cut(), only, deadline);
-return summary == null ? found.get() : summarize(summary, hitColumns, found, deadline);
-}
-PieceReader.Rest tested = uncovered -> {
+        if (only != null) {
+            Supplier<BatchStream> found = () -> raw.compute(test(read, null), read.cut(), only, deadline);
+            return summary == null ? found.get() : summarize(summary, hitColumns, found, deadline);
+        }
+        PieceReader.Rest tested = uncovered -> {
             Supplier<BatchStream> rest = rest(read, uncovered, deadline);
             return rest == null ? null : rest.get();
         };

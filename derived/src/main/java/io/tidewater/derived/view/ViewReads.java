@@ -40,10 +40,10 @@ public final class ViewReads implements Views {
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
         PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
         PositionRanges only = read.only();
-if (only != null) {
-return new Concatenation(columns).add(() -> fromRows.open(only));
-}
-if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
+        if (only != null) {
+            return new Concatenation(columns).add(() -> fromRows.open(only));
+        }
+        if (!(pieces.kindOf(cut.tableId(), storageId) instanceof ViewKind kind)) {
             return PieceReader.withoutPieces(cut, columns, fromRows);
         }
         ViewLayout layout = kind.layout();

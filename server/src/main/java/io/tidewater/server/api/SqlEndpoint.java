@@ -1,10 +1,10 @@
 package io.tidewater.server.api;
 
-import io.tidewater.core.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
@@ -35,7 +35,8 @@ public final class SqlEndpoint {
     }
 
     private void run(Exchange exchange) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
+        Arguments arguments = Arguments.ofBody(
+                exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
         List<@Nullable Object> params = new ArrayList<>();
         arguments.list("params").forEach(value -> params.add(parameter(value)));
         Deadline deadline = arguments.deadline();
@@ -50,7 +51,9 @@ public final class SqlEndpoint {
                             arguments.tokens("at"),
                             arguments.flag("stale_ok"),
                             arguments.level(),
-                            deadline.remainingMillis(), arguments.tokens("since"), arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
+                            deadline.remainingMillis(),
+                            arguments.tokens("since"),
+                            arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
                     try (QueryResult result = services.sql().execute(request, exchange.access())) {
                         exchange.whenAbandoned().thenRun(result::close);
                         answer(exchange, result, format);

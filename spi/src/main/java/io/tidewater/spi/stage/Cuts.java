@@ -1,6 +1,5 @@
 package io.tidewater.spi.stage;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -8,6 +7,7 @@ import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a query's tokens into the cut that it reads. */
 public interface Cuts {
@@ -23,7 +23,8 @@ public interface Cuts {
             long tableId, List<Token> after, List<Token> at, boolean staleOk, Deadline deadline);
 
     /** A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends. */
-CompletableFuture<Cut> watermarkBeyond(long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
+    CompletableFuture<Cut> watermarkBeyond(
+            long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
 
-CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
+    CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
 }

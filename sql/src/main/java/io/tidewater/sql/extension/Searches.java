@@ -1,8 +1,8 @@
 package io.tidewater.sql.extension;
 
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
@@ -32,7 +32,7 @@ public interface Searches {
             IndexDefinition index,
             String query,
             Cut cut,
-@Nullable PositionRanges only,
+            @Nullable PositionRanges only,
             List<Column> columns,
             List<ColumnFilter> filters,
             ScanRequest.@Nullable Fragment summary,

@@ -1,15 +1,15 @@
 package io.tidewater.sql.extension;
 
-import org.jspecify.annotations.Nullable;
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewPlan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies the partial rows of materialized views. SQL finishes them, and applies the query's own filter. */
 public interface Views {
@@ -25,7 +25,7 @@ public interface Views {
             ViewDefinition view,
             ViewPlan plan,
             Cut cut,
-@Nullable PositionRanges only,
+            @Nullable PositionRanges only,
             List<ColumnFilter> keyFilters,
             List<ColumnFilter> rowFilters) {}
 

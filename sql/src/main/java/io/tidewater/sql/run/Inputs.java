@@ -189,7 +189,8 @@ final class Inputs {
                                         view.table(),
                                         view.definition(),
                                         view.plan(),
-                                        snapshot.cut(view.table().id()),snapshot.only(view.table().id()),
+                                        snapshot.cut(view.table().id()),
+                                        snapshot.only(view.table().id()),
                                         filters,
                                         Pruning.rowFilters(view.plan(), filters)),
                                 query.deadline());
@@ -210,7 +211,9 @@ final class Inputs {
         }
         Cut cut = snapshot.cut(scan.table().id());
         return readers.scans()
-                .scan(new ScanRequest(cut, snapshot.only(cut.tableId()), scan.fields(), pruned.filters(), fragment), query.deadline());
+                .scan(
+                        new ScanRequest(cut, snapshot.only(cut.tableId()), scan.fields(), pruned.filters(), fragment),
+                        query.deadline());
     }
 
     /** A search for NULL matches nothing. */
@@ -228,7 +231,8 @@ final class Inputs {
                         search.table(),
                         search.index(),
                         text.toString(),
-                        snapshot.cut(search.table().id()),snapshot.only(search.table().id()),
+                        snapshot.cut(search.table().id()),
+                        snapshot.only(search.table().id()),
                         search.fields(),
                         pruned.filters(),
                         summary,

@@ -1,18 +1,16 @@
 package io.tidewater.sql.run;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.Arrays;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Level;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.stage.Cuts;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +20,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The one cut at which a statement reads each of its tables, with that table's views and indexes. */
 final class Snapshot {
@@ -33,8 +33,8 @@ final class Snapshot {
     private final long smallRows;
     private final RunningQuery query;
     private final Readers readers;
-private final Since since;
-private final List<Token> at;
+    private final Since since;
+    private final List<Token> at;
     private final Deadline fresh = Deadline.afterMillis(FRESH_MILLIS);
 
     /** Blocks until the cuts are chosen. A table of up to {@code smallRows} counts as small. */
@@ -44,26 +44,31 @@ private final List<Token> at;
         this.query = query;
         this.readers = readers;
         QueryRequest request = query.request();
-since = new Since(request.since(), tableIds);
-at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
-chosen.putAll(choose(tableIds));
-}
+        since = new Since(request.since(), tableIds);
+        at = request.follow() == null ? request.at() : List.of(awaitNewRows(request.follow(), Set.copyOf(tableIds)));
+        chosen.putAll(choose(tableIds));
+    }
 
-private Token awaitNewRows(Level level, Set<Long> tableIds) {
-if (level == Level.ACCEPTED || tableIds.size() != 1 || !query.request().at().isEmpty()) {
-throw new TidewaterException(ErrorCode.INVALID_REQUEST, "'follow' is replicated or durable, and takes a statement on one table, without 'at'");
-}
-long tableId = tableIds.iterator().next();
-long[] start = since.positions(tableId);
-Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
-Cut end = query.await(readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()));
-// The start may be a replicated cut, which the durable watermark has yet to reach.
-long[] positions = end.positions().clone();
-if (start != null && start.length == positions.length) {
-Arrays.setAll(positions, partition -> Math.max(positions[partition], start[partition]));
-}
-return Token.of(List.of(end.withPositions(positions)));
-}
+    private Token awaitNewRows(Level level, Set<Long> tableIds) {
+        if (level == Level.ACCEPTED
+                || tableIds.size() != 1
+                || !query.request().at().isEmpty()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "'follow' is replicated or durable, and takes a statement on one table, without 'at'");
+        }
+        long tableId = tableIds.iterator().next();
+        long[] start = since.positions(tableId);
+        Deadline wait = Deadline.afterMillis(query.deadline().remainingMillis() / 2);
+        Cut end = query.await(
+                readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()));
+        // The start may be a replicated cut, which the durable watermark has yet to reach.
+        long[] positions = end.positions().clone();
+        if (start != null && start.length == positions.length) {
+            Arrays.setAll(positions, partition -> Math.max(positions[partition], start[partition]));
+        }
+        return Token.of(List.of(end.withPositions(positions)));
+    }
 
     /**
      * Moves to the latest cuts if the statement has waited long since it chose these. Rows of an old cut cost more to read, which
@@ -71,7 +76,7 @@ return Token.of(List.of(end.withPositions(positions)));
      */
     void renewIfOld() {
         if (fresh.hasPassed() && at.isEmpty()) {
-choose(chosen.keySet()).forEach((tableId, latest) -> {
+            choose(chosen.keySet()).forEach((tableId, latest) -> {
                 // The plan was made for the first cut's schema.
                 if (latest.cut().schemaVersion() == cut(tableId).schemaVersion()) {
                     chosen.put(tableId, latest);
@@ -82,14 +87,12 @@ choose(chosen.keySet()).forEach((tableId, latest) -> {
 
     private Map<Long, Cuts.Chosen> choose(Collection<Long> tableIds) {
         QueryRequest request = query.request();
-        List<Token> after = Stream.concat(request.after().stream(), request.since().stream()).toList();
-Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
+        List<Token> after = Stream.concat(request.after().stream(), request.since().stream())
+                .toList();
+        Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
         for (long tableId : tableIds) {
             choices.computeIfAbsent(
-                    tableId,
-                    _ -> readers.cuts()
-                            .get()
-                            .choose(tableId, after, at, request.staleOk(), query.deadline()));
+                    tableId, _ -> readers.cuts().get().choose(tableId, after, at, request.staleOk(), query.deadline()));
         }
         Map<Long, Cuts.Chosen> cuts = new LinkedHashMap<>();
         choices.forEach((tableId, choice) -> cuts.put(tableId, query.await(choice)));
@@ -101,11 +104,12 @@ Map<Long, CompletableFuture<Cuts.Chosen>> choices = new LinkedHashMap<>();
     }
 
     /** The rows to read, or null for all up to the cut. */
-@Nullable PositionRanges only(long tableId) {
-return since.upTo(cut(tableId));
-}
+    @Nullable
+    PositionRanges only(long tableId) {
+        return since.upTo(cut(tableId));
+    }
 
-Token token() {
+    Token token() {
         return Token.of(chosen.values().stream().map(Cuts.Chosen::cut).toList());
     }
 

@@ -186,7 +186,15 @@ final class Backend {
     private QueryRequest request(String sql, List<@Nullable Object> parameters, List<Token> at, Deadline deadline) {
         Variables variables = session.variables();
         return new QueryRequest(
-                sql, parameters, variables.after(), at, false, variables.level(), deadline.remainingMillis(), variables.since(), null);
+                sql,
+                parameters,
+                variables.after(),
+                at,
+                false,
+                variables.level(),
+                deadline.remainingMillis(),
+                variables.since(),
+                null);
     }
 
     private QueryResult execute(

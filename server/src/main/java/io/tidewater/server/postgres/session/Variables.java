@@ -45,7 +45,7 @@ final class Variables {
     private static final String AFTER = "tidewater.after";
     private static final String AT = "tidewater.at";
     private static final String SINCE = "tidewater.since";
-private static final String LEVEL = "tidewater.level";
+    private static final String LEVEL = "tidewater.level";
     private static final String TIMEOUT = "statement_timeout";
     private static final String READ_ONLY = "transaction_read_only";
     private static final String ISOLATION = "transaction_isolation";
@@ -57,7 +57,7 @@ private static final String LEVEL = "tidewater.level";
     private static final Map<String, Variable> KNOWN = Map.ofEntries(
             Map.entry(AFTER, new Variable("", Variables::checkTokens)),
             Map.entry(AT, new Variable("", Variables::checkTokens)),
-Map.entry(SINCE, new Variable("", Variables::checkTokens)),
+            Map.entry(SINCE, new Variable("", Variables::checkTokens)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
             Map.entry(TIMEOUT, new Variable("0", Variables::checkDuration)),
@@ -138,10 +138,10 @@ Map.entry(SINCE, new Variable("", Variables::checkTokens)),
     }
 
     List<Token> since() {
-return tokens(get(SINCE));
-}
+        return tokens(get(SINCE));
+    }
 
-Level level() {
+    Level level() {
         return Level.parse(get(LEVEL));
     }
 
