@@ -20,8 +20,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +32,6 @@ final class Bindings {
     private final List<RowSource> sources = new ArrayList<>();
     private final List<Request.Ranges> ranges = new ArrayList<>();
     private final Queue<BatchStream> streams = new ConcurrentLinkedQueue<>();
-    private final ReadWriteLock access = new ReentrantReadWriteLock();
     private boolean readsFiles;
     private boolean hasSpentStream;
     private volatile boolean revoked;
@@ -66,16 +63,11 @@ final class Bindings {
     }
 
     /** Runs code that reads the inputs' memory, unless that has been taken back. */
-    <T> T whileValid(Supplier<T> reading) {
-        access.readLock().lock();
-        try {
-            if (revoked) {
-                throw QueryErrors.cancelled();
-            }
-            return reading.get();
-        } finally {
-            access.readLock().unlock();
+    synchronized <T> T whileValid(Supplier<T> reading) {
+        if (revoked) {
+            throw QueryErrors.cancelled();
         }
+        return reading.get();
     }
 
     /** Ends the scans so far, and tells whether the inputs can be read again from their start. */
@@ -88,9 +80,10 @@ final class Bindings {
     void revoke() {
         revoked = true;
         closeStreams();
-        // Waits for the read in progress.
-        access.writeLock().lock();
-        access.writeLock().unlock();
+        // Waits for the read in progress, which the closing has woken.
+        synchronized (this) {
+            sources.clear();
+        }
     }
 
     private static boolean standsAlone(Input input, RowSource source) {
