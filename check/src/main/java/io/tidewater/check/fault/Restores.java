@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 public final class Restores {
     /** Longer than a lease, so that a node has to have noticed. */
     private static final long HAUNT_MILLIS = 15_000;
-    /** Longer than a restore from empty disks takes. */
-    private static final long SECOND_CLUSTER_MILLIS = 35_000;
+    /** Longer than it takes to start three nodes on busy cores and restore from the store. */
+    private static final long SECOND_CLUSTER_MILLIS = 50_000;
 
     private static final long POLL_MILLIS = 500;
 

@@ -129,7 +129,7 @@ public sealed interface Event {
     record Listing(Call call, List<Placed> batches, boolean complete) implements Exchange {}
 
     /**
-     * A statement about one of the side tables or spare columns, which hold no values. Either's name is in
+     * A statement about one of the side tables, passing views or spare columns. Its name is in
      * {@code table}.
      */
     record Definition(Call call, Verb verb, String table) implements Exchange {

@@ -72,6 +72,7 @@ public final class Workload {
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
         observe(new Retainer(session, random.split())::step, RETAIN_GAP_MILLIS);
         observe(new Renamer(session, random.split())::step, DEFINE_GAP_MILLIS);
+        observe(new ViewDropper(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Backfiller(session, random.split())::step, DEFINE_GAP_MILLIS);
         if (session.testbed.adminKey() != null) {
             observe(new KeyHolder(session, random.split())::step, DEFINE_GAP_MILLIS);
