@@ -45,6 +45,9 @@ public interface Testbed {
     /** SIGKILL. It returns when the processes have ended. */
     void kill(List<String> names);
 
+    /** SIGKILL to the processes that this one has started. */
+    void killChildren(String name);
+
     void pause(String name);
 
     void resume(String name);

@@ -140,6 +140,13 @@ final class Check extends CheckCommand {
         }
 
         @Override
+        public void killChildren(String name) {
+            cluster.pidOf(name).flatMap(ProcessHandle::of).stream()
+                    .flatMap(ProcessHandle::children)
+                    .forEach(ProcessHandle::destroyForcibly);
+        }
+
+        @Override
         public void pause(String name) {
             cluster.pause(name);
         }

@@ -21,7 +21,7 @@ class CheckTest {
                 "--seconds=60",
                 "--seed=1",
                 // The others take half a minute each.
-                "--faults=kill,kill-all,restart,pause,cut,one-way-cut,clock-jump,empty-disk,old-disk,corrupt-disk,lose-all-disks,store",
+                "--faults=kill,kill-all,kill-engine,restart,pause,cut,one-way-cut,clock-jump,empty-disk,old-disk,corrupt-disk,lose-all-disks,store",
                 "--finders=1",
                 "--producers=50",
                 "--rate=50",

@@ -20,6 +20,7 @@ public enum FaultKind {
     STOPPED_SURVIVORS(Group.RESTORE),
     DISK_FROM_BEFORE_RESTORE(Group.RESTORE),
     SECOND_CLUSTER(Group.RESTORE),
+    KILL_ENGINE(Group.OTHER),
     DRAIN(Group.OTHER),
     REPLACE(Group.OTHER),
     STORE(Group.OTHER);

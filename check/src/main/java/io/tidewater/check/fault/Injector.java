@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out single faults, and undoes all that are in force. Each is recorded before it takes effect. */
 public final class Injector {
+    private static final int ENGINE_KILLS = 3;
     private static final long STORE_CALL_MILLIS = 10_000;
     private static final List<Duration> CLOCK_JUMPS = List.of(
             Duration.ofMinutes(1),
@@ -107,6 +108,13 @@ public final class Injector {
                 kill(kind, testbed.nodes());
                 testbed.nodes().forEach(testbed::wipe);
                 history.endEra();
+            }
+            case KILL_ENGINE -> {
+                announce(kind, node);
+                for (int kill = 0; kill < ENGINE_KILLS; kill++) {
+                    testbed.killChildren(node);
+                    Pause.millis(random.nextLong(3_000));
+                }
             }
             case DRAIN -> {
                 announce(kind, node);

@@ -1,10 +1,10 @@
 package io.tidewater.check.load;
 
-import java.util.SplittableRandom;
 import io.tidewater.check.Pause;
 import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Definition.Verb;
+import java.util.SplittableRandom;
 
 /** Creates a view and drops it, and reads it on every node after each. No name is used twice. */
 final class ViewDropper {
@@ -28,10 +28,13 @@ final class ViewDropper {
     }
 
     private boolean define(Verb verb, String view, String template) {
-        Definition definition = session.define(random, template.formatted(view), call -> new Definition(call, verb, view));
+        Definition definition =
+                session.define(random, template.formatted(view), call -> new Definition(call, verb, view));
         Question read = Question.of("SELECT copies FROM " + view + " WHERE n = 0");
-        Session.together(session.nodes.size(), index -> session.history.recordInAnyEra(
-                () -> new Definition(session.http.ask(session.nodes.get(index), read).call(), Verb.SELECT, view)));
+        Session.together(
+                session.nodes.size(),
+                index -> session.history.recordInAnyEra(() -> new Definition(
+                        session.http.ask(session.nodes.get(index), read).call(), Verb.SELECT, view)));
         return definition.call().succeeded();
     }
 }
