@@ -10,7 +10,6 @@ import io.tidewater.check.history.Event.AgedWrite;
 import io.tidewater.check.history.Event.Retention;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,7 +29,6 @@ final class Backfiller {
     private final Session session;
     private final List<Sql> interfaces;
     private final SplittableRandom random;
-    private final List<String> abandoned = new ArrayList<>();
     private int tables;
     private long nextNumber;
 
@@ -51,7 +49,6 @@ final class Backfiller {
                         SHORT_DAYS,
                         "CREATE MATERIALIZED VIEW %1$s_view AS SELECT n, count(*) AS copies FROM %1$s GROUP BY 1"
                                 .formatted(table));
-        session.discard(abandoned, random);
         for (int round = 0; known && round < ROUNDS_PER_TABLE; round++) {
             AGES_IN_DAYS.forEach(age -> write(table, age));
             for (int read = 0; read < READS; read++) {
@@ -62,7 +59,7 @@ final class Backfiller {
             String change = days == Retention.FOR_EVER ? "RESET (retention)" : "SET (retention = '" + days + " days')";
             known = define(table, days, "ALTER TABLE " + table + " " + change);
         }
-        abandoned.add(table);
+        session.abandoned.add(table);
     }
 
     private boolean define(String table, int days, String sql) {

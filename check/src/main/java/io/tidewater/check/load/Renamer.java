@@ -15,8 +15,10 @@ import io.tidewater.check.history.Event.Naming.Change;
 import io.tidewater.check.history.Event.Resend;
 import io.tidewater.check.history.Level;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +55,7 @@ final class Renamer {
     /** By node. */
     private final List<Postgres> connections;
 
-    private final List<String> abandoned = new ArrayList<>();
+    private final Set<String> namesTried = new HashSet<>();
     private final List<Table> tables = new ArrayList<>();
     private List<String> names = List.of();
     private int starts;
@@ -80,7 +82,8 @@ final class Renamer {
     }
 
     private void start() {
-        abandoned.addAll(names);
+        session.abandoned.addAll(namesTried);
+        namesTried.clear();
         starts++;
         statements = 0;
         names = IntStream.range(0, NAMES)
@@ -88,7 +91,6 @@ final class Renamer {
                 .toList();
         tables.clear();
         names.subList(0, NAMES - 1).forEach(this::create);
-        session.discard(abandoned, random);
     }
 
     private void change(Table table) {
@@ -140,6 +142,7 @@ final class Renamer {
 
     private void define(Change change, String table, @Nullable String column, @Nullable String newName, String sql) {
         statements++;
+        namesTried.add(column == null && newName != null ? newName : table);
         if (!session.define(random, sql, call -> new Naming(call, change, table, column, newName))
                 .call()
                 .succeeded()) {

@@ -21,8 +21,10 @@ import io.tidewater.check.history.Receipt;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,6 +52,8 @@ final class Session {
     final Sample<Receipt> lostReceipts = new Sample<>();
     final Sample<Cut> watermarks = new Sample<>();
     final Sample<Cut> cuts = new Sample<>();
+    /** Tables that may exist, and that no client uses any more. */
+    final Queue<String> abandoned = new ConcurrentLinkedQueue<>();
     /** When the latest write that became replicated was sent. */
     final AtomicLong writtenMicros = new AtomicLong(-1);
     /** When the latest complete listing began. */
@@ -132,14 +136,18 @@ final class Session {
         return administer(random, "/v1/sql", Map.of("sql", sql), reply -> event.apply(reply.call()));
     }
 
-    /** Drops those of the tables that it can, and takes them off the list. */
-    void discard(List<String> tables, SplittableRandom random) {
-        tables.removeIf(table -> define(
-                        random,
-                        "DROP TABLE IF EXISTS " + table,
-                        call -> new Naming(call, Naming.Change.DROP, table, null, null))
-                .call()
-                .succeeded());
+    /** Drops one abandoned table. It has a thread of its own, since a drop is slow just when the others have work. */
+    void tidyUp(SplittableRandom random) {
+        String table = abandoned.peek();
+        if (table != null
+                && define(
+                                random,
+                                "DROP TABLE IF EXISTS " + table,
+                                call -> new Naming(call, Naming.Change.DROP, table, null, null))
+                        .call()
+                        .succeeded()) {
+            abandoned.remove();
+        }
     }
 
     /** Runs the tasks at once, and returns when all have ended. */

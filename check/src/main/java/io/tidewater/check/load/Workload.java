@@ -32,6 +32,7 @@ public final class Workload {
     private static final int CROWD = 16;
     private static final long WATCH_GAP_MILLIS = 40;
     private static final long DEFINE_GAP_MILLIS = 1_000;
+    private static final long RENAME_GAP_MILLIS = 300;
     private static final long LIST_GAP_MILLIS = 1_000;
     /** However large the table grows, an observer rests about as long as it worked, up to this. */
     private static final long MAX_REST_MILLIS = 1_000;
@@ -71,7 +72,9 @@ public final class Workload {
         observe(new Definer(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Lister(session, random.split())::step, LIST_GAP_MILLIS);
         observe(new Retainer(session, random.split())::step, RETAIN_GAP_MILLIS);
-        observe(new Renamer(session, random.split())::step, DEFINE_GAP_MILLIS);
+        observe(new Renamer(session, random.split())::step, RENAME_GAP_MILLIS);
+        SplittableRandom tidying = random.split();
+        observe(() -> session.tidyUp(tidying), RETAIN_GAP_MILLIS);
         observe(new ViewDropper(session, random.split())::step, DEFINE_GAP_MILLIS);
         observe(new Backfiller(session, random.split())::step, DEFINE_GAP_MILLIS);
         if (session.testbed.adminKey() != null) {
