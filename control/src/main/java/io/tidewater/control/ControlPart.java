@@ -110,6 +110,7 @@ public final class ControlPart implements AutoCloseable {
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
         ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
+        link.reportMemory(context.memoryBytes());
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);
         link.subscribe(_ -> joining.joined(link.clusterId()));

@@ -62,6 +62,19 @@ class DefinitionsTest extends ClusterFixture {
     }
 
     @Test
+    void aTableThatTheNodesCannotHoldIsRefusedBeforeItIsStored() {
+        startWithTable();
+
+        assertFails(
+                nodes.cluster("n2").createTable(Tables.table(12, "huge", 100_000), soon()),
+                ErrorCode.TOO_LARGE,
+                "allows 128 MiB");
+
+        assertThat(nodes.catalog.definitions).doesNotContainKey(12L);
+        nodes.create(Tables.table(13, "small", 3));
+    }
+
+    @Test
     void ofRacingNamesakesExactlyOneIsCreated() {
         startWithTable();
         List<CompletableFuture<Boolean>> attempts = IntStream.range(0, 9)

@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,14 +24,14 @@ final class Edits {
 
     private Edits() {}
 
-    /** Why the edit cannot be made, if it cannot. */
-    static @Nullable Problem refusal(Command.Edit edit, Draft draft) {
+    /** Why the edit cannot be made, if it cannot. The memory is that of the smallest node. */
+    static @Nullable Problem refusal(Command.Edit edit, Draft draft, long memoryBytes) {
         return switch (edit) {
             case Command.CreateTable(TableDefinition table) ->
                 draft.tables().containsKey(table.id())
                         ? Problem.of(ErrorCode.INVALID_SQL, "Table %s already exists".formatted(table.name()))
-                        : refusalOfDefinition(table, draft);
-            case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft);
+                        : refusalOfDefinition(table, draft, memoryBytes);
+            case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft, memoryBytes);
             case Command.DropTable(long tableId) -> draft.tables().containsKey(tableId) ? null : noSuchTable(tableId);
             case Command.SetCredential credential ->
                 credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
@@ -67,7 +68,7 @@ final class Edits {
         draft.setCredentials(record.credentials());
     }
 
-    private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft) {
+    private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft, long memoryBytes) {
         Draft.Table current = draft.tables().get(table.id());
         if (current == null) {
             return noSuchTable(table.id());
@@ -80,10 +81,10 @@ final class Edits {
         if (current.size() != table.partitionCount()) {
             return Problem.of(ErrorCode.INVALID_SQL, "A table's partition count cannot change");
         }
-        return refusalOfDefinition(table, draft);
+        return refusalOfDefinition(table, draft, memoryBytes);
     }
 
-    private static @Nullable Problem refusalOfDefinition(TableDefinition table, Draft draft) {
+    private static @Nullable Problem refusalOfDefinition(TableDefinition table, Draft draft, long memoryBytes) {
         if (table.partitionCount() < 1 || table.partitionCount() > MAX_PARTITIONS) {
             return Problem.of(
                     ErrorCode.INVALID_SQL,
@@ -106,7 +107,12 @@ final class Edits {
                 return Problem.of(ErrorCode.INVALID_SQL, "%s %s already exists".formatted(taken, name.getKey()));
             }
         }
-        return null;
+        List<TableDefinition> before =
+                draft.tables().values().stream().map(Draft.Table::definition).toList();
+        List<TableDefinition> after = Stream.concat(
+                        before.stream().filter(other -> other.id() != table.id()), Stream.of(table))
+                .toList();
+        return Capacity.refusal(before, after, memoryBytes);
     }
 
     private static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {

@@ -35,6 +35,7 @@ public final class Rehearsal implements Controller.Effects {
                             member.runId(),
                             controller.state().version(),
                             0,
+                            Long.MAX_VALUE,
                             false,
                             false,
                             true,

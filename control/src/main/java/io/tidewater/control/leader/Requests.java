@@ -182,7 +182,7 @@ final class Requests {
         if (pending != null) {
             return waitingForStore;
         }
-        Problem refusal = Edits.refusal(edit, draft);
+        Problem refusal = Edits.refusal(edit, draft, roster.smallestMemoryBytes());
         if (refusal != null) {
             return Answer.refused(refusal);
         }
@@ -190,6 +190,9 @@ final class Requests {
         // once.
         if ((edit instanceof Command.CreateTable || edit instanceof Command.AlterTable) && Leases.isUnsettled(draft)) {
             return Answer.waiting("every node to confirm an earlier change, or its lease to run out");
+        }
+        if (!(edit instanceof Command.DropTable || edit instanceof Command.SetCredential) && !roster.hasReports()) {
+            return Answer.waiting("the nodes to say how much they can hold");
         }
         if (edit instanceof Command.CreateTable && draft.ring().isEmpty()) {
             if (ledForMillis < VOTER_WAIT_MILLIS && !voters.stream().allMatch(roster::isAnswering)) {

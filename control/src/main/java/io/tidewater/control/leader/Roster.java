@@ -234,6 +234,19 @@ final class Roster implements Health {
         });
     }
 
+    boolean hasReports() {
+        return contacts.values().stream().anyMatch(contact -> contact.report() != null);
+    }
+
+    /** Of the nodes that answer. */
+    long smallestMemoryBytes() {
+        return contacts.values().stream()
+                .map(Contact::report)
+                .mapToLong(report -> report == null ? Long.MAX_VALUE : report.memoryBytes())
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** The lowest version that a running member is known to have. */
     long versionKnownToAll() {
         long lowest = state.version();

@@ -265,6 +265,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         tell(current -> current.setImpaired(impaired));
     }
 
+    /** The controller refuses definitions that a node of this size could not hold. */
+    public void reportMemory(long memoryBytes) {
+        synchronized (link) {
+            link.setMemoryBytes(memoryBytes);
+        }
+    }
+
     public void reportLoad(Load load) {
         tell(current -> {
             current.setLoad(load);

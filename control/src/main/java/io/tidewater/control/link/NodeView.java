@@ -30,6 +30,7 @@ public final class NodeView {
     private final Lease lease = new Lease();
 
     private ControlState state = ControlState.EMPTY;
+    private long memoryBytes = Long.MAX_VALUE;
     private boolean displaced;
     private boolean applying;
     private boolean caughtUp;
@@ -40,6 +41,10 @@ public final class NodeView {
     public NodeView(String nodeId, long runId) {
         this.nodeId = nodeId;
         this.runId = runId;
+    }
+
+    public void setMemoryBytes(long value) {
+        memoryBytes = value;
     }
 
     public ControlState state() {
@@ -151,6 +156,7 @@ public final class NodeView {
                 runId,
                 state.version(),
                 nowMillis,
+                memoryBytes,
                 lease.isShort(nowMillis),
                 applying,
                 caughtUp,

@@ -21,6 +21,7 @@ public record Report(
         long runId,
         long version,
         long askedAtMillis,
+        long memoryBytes,
         boolean leaseShort,
         boolean applying,
         boolean caughtUp,
