@@ -28,6 +28,7 @@ producer that keeps writing is never durable.
 | Keep a few milestones for each producer | Not built. Replicas hear of durability at different times and would keep different ones, so the level could fall at a failover |
 | Look through the records that are not durable (chosen) | No new state, and exact. The backlog can be millions of records, so the search takes 16,384 in a tick |
 
-A new leader can know less of the catalog than its predecessor, so for batches of earlier epochs it reads the catalog. One gap is left: if
+A new leader can know less of the catalog than its predecessor, so it takes the highest durable mark of the replicas that it fences, and for batches of earlier
+epochs it reads the catalog. One gap is left: if
 the leader dies before its followers hear of a commit, and the store is down as well, the level reads `replicated` until the store is back.
 Refusing the call would close it, but a status call must work in an outage.

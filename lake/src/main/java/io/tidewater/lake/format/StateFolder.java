@@ -58,7 +58,7 @@ public final class StateFolder {
             NavigableMap<Name, ProducerState> due = !slices.hasNext()
                     ? producers
                     : merged.producers.isEmpty()
-                            ? new TreeMap<>()
+                            ? new TreeMap<>(Name.ORDER)
                             : producers.headMap(merged.producers.lastKey(), true);
             due.forEach(merged::add);
             due.clear();

@@ -122,8 +122,9 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         out.writeByte(14).writeLong(location).writeLong(low).writeLong(high));
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
             case Fence() -> out.writeByte(9);
-            case Fenced(LogSummary log, boolean counts, List<Item.Lease> leases) -> {
+            case Fenced(LogSummary log, LogMark durable, boolean counts, List<Item.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
+                writeMark(durable, out);
                 out.writeBoolean(counts).writeInt(leases.size());
                 leases.forEach(lease -> out.writeLong(lease.holderRunId()).writeLong(lease.leftMillis()));
             }
@@ -152,6 +153,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 10 ->
                 new Fenced(
                         readSummary(in),
+                        readMark(in),
                         in.readBoolean(),
                         readList(in, () -> new Item.Lease(in.readLong(), in.readLong())));
             case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in), in.readLong());

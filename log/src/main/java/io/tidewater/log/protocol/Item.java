@@ -51,7 +51,7 @@ public record Item(PartitionId partition, int epoch, Body body) {
      *
      * @param counts whether it is sure to hold all that it ever acknowledged
      */
-    public record Fenced(LogSummary log, boolean counts, List<Lease> leases) implements Body {}
+    public record Fenced(LogSummary log, LogMark durable, boolean counts, List<Lease> leases) implements Body {}
 
     /**
      * How much longer an earlier leader may rely on a replica.

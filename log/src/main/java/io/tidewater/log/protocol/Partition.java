@@ -115,7 +115,7 @@ final class Partition {
         List<Item.Lease> leases = grants.stream()
                 .map(grant -> new Item.Lease(grant.holderRunId(), grant.untilMillis() - nowMillis))
                 .toList();
-        return new Item.Fenced(replica.summary(), counts, leases);
+        return new Item.Fenced(replica.summary(), replica.mark(replica.durableNumber()), counts, leases);
     }
 
     /** Tells this node's leadership to wind up. False while it is finishing writes, which a fence would leave uncertain. */

@@ -284,6 +284,9 @@ final class Recovery {
 
     private void fetch(long now) {
         if (replica.isWhole() && replica.last().equals(target)) {
+            // The last leader may have told clients that these records are durable, and the store may be down.
+            answers.values()
+                    .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
         } else if (source.equals(local.nodeId()) || !recoveries.answersPings(source)) {
             startOver(now);

@@ -1,6 +1,5 @@
 package io.tidewater.log.replica;
 
-import io.tidewater.log.replica.Shelf.Key;
 import io.tidewater.spi.log.ProducerState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,10 +24,10 @@ final class Producers {
     /** Null for a delta, which stays on the heap. */
     private final @Nullable Shelves shelves;
 
-    private final NavigableSet<Key> order = new TreeSet<>();
+    private final NavigableSet<Shelf.Key> order = new TreeSet<>();
 
     /** Going round the shelves finds twice as many changes on each as picking at random would. */
-    private Key shelvedLast = new Key(0, "");
+    private Shelf.Key shelvedLast = new Shelf.Key(0, "");
 
     Producers(@Nullable Shelves shelves) {
         this.shelves = shelves;
@@ -73,11 +72,11 @@ final class Producers {
         if (shelves == null || order.isEmpty()) {
             return false;
         }
-        Key next = order.higher(shelvedLast);
-        Key first = next == null ? order.first() : next;
+        Shelf.Key next = order.higher(shelvedLast);
+        Shelf.Key first = next == null ? order.first() : next;
         long end = shelves.endOfShelf(first.hash());
-        NavigableMap<Key, ProducerState> moved = new TreeMap<>();
-        for (Key key : order.tailSet(first)) {
+        NavigableMap<Shelf.Key, ProducerState> moved = new TreeMap<>();
+        for (Shelf.Key key : order.tailSet(first)) {
             if (key.hash() > end || moved.size() == MAX_SHELVED_AT_ONCE) {
                 break;
             }
@@ -87,7 +86,7 @@ final class Producers {
             return false;
         }
         shelvedLast = moved.lastKey();
-        for (Key key : moved.keySet()) {
+        for (Shelf.Key key : moved.keySet()) {
             remove(key);
             shelved.accept(key.name());
         }
@@ -108,11 +107,11 @@ final class Producers {
 
     private void put(String name, Producer producer) {
         if (changes.put(name, producer) == null && shelves != null) {
-            order.add(Key.of(name));
+            order.add(Shelf.Key.of(name));
         }
     }
 
-    private void remove(Key key) {
+    private void remove(Shelf.Key key) {
         changes.remove(key.name());
         order.remove(key);
     }

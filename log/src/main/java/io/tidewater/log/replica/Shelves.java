@@ -3,7 +3,6 @@ package io.tidewater.log.replica;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.core.PartitionId;
-import io.tidewater.log.replica.Shelf.Key;
 import io.tidewater.log.wal.EntryType;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.ProducerState;
@@ -66,7 +65,7 @@ final class Shelves {
         if (byHash.isEmpty()) {
             return null;
         }
-        Key key = Key.of(name);
+        Shelf.Key key = Shelf.Key.of(name);
         return read(placeOf(key.hash())).find(key);
     }
 
@@ -76,13 +75,13 @@ final class Shelves {
     }
 
     /** Adds changes that all belong on one shelf. If it fails some may be stored, and adding those again does no harm. */
-    boolean store(NavigableMap<Key, ProducerState> changes, long applied, long maxShelfBytes) {
+    boolean store(NavigableMap<Shelf.Key, ProducerState> changes, long applied, long maxShelfBytes) {
         // An empty shelf comes first, so that a crash between two halves leaves no hash without one.
         if (byHash.isEmpty() && !write(0, Long.MAX_VALUE, 0, Wal.NO_BYTES)) {
             return false;
         }
         Place place = placeOf(changes.firstKey().hash());
-        NavigableMap<Key, ProducerState> all = read(place).read(place.low(), place.high());
+        NavigableMap<Shelf.Key, ProducerState> all = read(place).read(place.low(), place.high());
         changes.forEach((key, change) -> all.merge(key, change, ProducerState::followedBy));
         return writeSplit(List.copyOf(all.entrySet()), place.low(), place.high(), applied, maxShelfBytes);
     }
@@ -129,7 +128,7 @@ final class Shelves {
     }
 
     private boolean writeSplit(
-            List<Map.Entry<Key, ProducerState>> producers, long low, long high, long applied, long maxBytes) {
+            List<Map.Entry<Shelf.Key, ProducerState>> producers, long low, long high, long applied, long maxBytes) {
         MemorySegment body = Shelf.body(producers);
         int half = producers.size() / 2;
         long middle = producers.get(half).getKey().hash();

@@ -8,6 +8,7 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +117,30 @@ class RecoveryTest {
         scene.lake.down = false;
         scene.settle();
         assertThat(scene.write(write, Level.REPLICATED).value().duplicate()).isTrue();
+    }
+
+    @Test
+    void aLeaderThatMissedACommitLearnsOfItFromTheOthersWhileTheStoreIsDown() {
+        Scene scene = new Scene(1);
+        scene.controller.failsOver = false;
+        scene.node(2).kill();
+        Write write = scene.world.promises.newWrite(0, "p", 0, 5);
+        scene.write(write, Level.REPLICATED);
+        scene.until(() -> scene.node(1).log().load().backlogBytes() > 0);
+        scene.until(() -> scene.node(1).log().load().backlogBytes() == 0);
+        scene.lake.down = true;
+        scene.scheduler.runFor(500);
+        scene.world.network.cut(scene.node(0), scene.node(2));
+        scene.node(2).start();
+        scene.scheduler.runFor(100);
+        scene.node(0).kill();
+        scene.node(0).start();
+        scene.world.network.heal();
+        scene.controller.elect(0, "n2");
+        scene.settle();
+
+        Reply<WriteStatus> status = scene.ask(listener -> scene.requests.status(scene.node(2), write, 0, listener));
+        assertThat(status.value().level()).isEqualTo(Level.DURABLE);
     }
 
     @Test
