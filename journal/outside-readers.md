@@ -35,7 +35,7 @@ property that stops the test was known, so stored files are written again, two a
 
 | Iceberg | Tables | Result |
 |---|---|---|
-| 1.12.0 | Written by 0.2.0, then opened by this release | Every check passes, and 10 of 10 UUIDs are found. One snapshot stayed whole for 30 minutes of writes and merges, which was as long as the run |
+| 1.12.0 | Written by 0.2.0, then opened by this release | Every check passes, and 10 of 10 UUIDs are found. One snapshot stayed whole through 15 minutes of writes and merges, when the run was stopped. The full hour is tested only on a made-up clock |
 | 1.9.2 | New | Passes. With vectorized reads forced on, it fails on `DELTA_BINARY_PACKED`, so the tables turn them off |
 | 1.10.1, vectorized | New | Passes |
 
