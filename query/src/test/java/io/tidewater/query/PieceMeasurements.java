@@ -75,7 +75,7 @@ public final class PieceMeasurements {
             List<Piece> pieces = new ArrayList<>();
             for (List<HotBatch> batches : steps) {
                 try (PieceWriter out = writer(kind, slabs)) {
-                    Input input = new Input.TableRows(kind.inputColumns(table), batches, List.of(), null);
+                    Input input = new Input.TableRows(kind.inputColumns(table), batches, List.of());
                     kind.build(input, table, out, Deadline.afterMillis(60_000));
                     pieces.add(out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0));
                 }

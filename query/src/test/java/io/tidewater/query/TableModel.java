@@ -165,8 +165,7 @@ final class TableModel {
     Input rowsAt(Cut cut, PositionRanges only, List<Column> columns) {
         PositionRanges all = PositionRanges.upTo(cut.positions());
         List<HotBatch> slices = slices(only == null ? all : all.intersect(only));
-        return new Input.TableRows(
-                columns, cut.floors().isEmpty() ? slices : kept(slices, cut.floors()), List.of(), null);
+        return new Input.TableRows(columns, cut.floors().isEmpty() ? slices : kept(slices, cut.floors()), List.of());
     }
 
     private List<HotBatch> kept(List<HotBatch> slices, Floors removed) {

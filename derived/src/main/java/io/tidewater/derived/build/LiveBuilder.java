@@ -107,7 +107,7 @@ final class LiveBuilder implements Task.Step {
         TableDefinition table = maker.table();
         Input rows = step.batches().isEmpty()
                 ? null
-                : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of(), null);
+                : new Input.TableRows(kind.inputColumns(table), step.batches(), List.of());
         try {
             append.accept(maker.build(rows, step.ranges(), Floors.NO_TIME, table));
         } catch (TidewaterException e) {

@@ -88,7 +88,7 @@ public final class IndexKind implements PieceKind {
         List<Column> columns = inputColumns(table);
         int textIndex = textIndex(columns);
         try (SplitWriter split = new SplitWriter(out, stemming)) {
-            if (rows instanceof Input.TableRows live && live.files().isEmpty() && live.floor() == null) {
+            if (rows instanceof Input.TableRows live && live.files().isEmpty()) {
                 for (ColumnBatch batch : pack(rowsWhere(live.hot(), table, (_, _) -> true), columns)) {
                     out.addInOrder(batch);
                     split.add(batch.column(textIndex));

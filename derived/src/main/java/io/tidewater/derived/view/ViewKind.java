@@ -143,7 +143,6 @@ public final class ViewKind implements PieceKind {
         boolean done = rollup != null
                 && rows instanceof Input.TableRows live
                 && live.files().isEmpty()
-                && live.floor() == null
                 && rollup.run(live.hot(), out::addInOrder);
         if (!done) {
             run(compiled().build.sql, rows, deadline, out::addInOrder);
@@ -212,7 +211,7 @@ public final class ViewKind implements PieceKind {
         if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, out::addInOrder))) {
             run(
                     compiled().merge.sql,
-                    new Input.TableRows(pieceColumns(table), partials, List.of(), null),
+                    new Input.TableRows(pieceColumns(table), partials, List.of()),
                     deadline,
                     out::addInOrder);
         }

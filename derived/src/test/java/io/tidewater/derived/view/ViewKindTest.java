@@ -114,7 +114,7 @@ class ViewKindTest {
             pieces.add(build(step));
         }
         try (Piece merged = merge(pieces, Expiry.NONE)) {
-            assertThat(finish(merged)).isEqualTo(query(sql, new Input.TableRows(COLUMNS, all, List.of(), null)));
+            assertThat(finish(merged)).isEqualTo(query(sql, new Input.TableRows(COLUMNS, all, List.of())));
         }
     }
 
@@ -138,7 +138,7 @@ class ViewKindTest {
                 "SELECT count(*), sum(n), sum(hash(minute, g, n)) FROM (%s) WHERE minute IS NULL OR epoch(minute) >= -400000";
         Expiry expiry = Expiry.of(kind.timeColumn(table), -400_000_000_000L);
         try (Piece merged = merge(pieces, expiry)) {
-            List<List<Object>> truth = query(kept.formatted(sql), new Input.TableRows(COLUMNS, all, List.of(), null));
+            List<List<Object>> truth = query(kept.formatted(sql), new Input.TableRows(COLUMNS, all, List.of()));
             assertThat(query(kept.formatted(kind.layout().stored().finalSql("t")), rowsOf(merged)))
                     .isEqualTo(truth);
             assertThat(Integer.toString(merged.rowCount()))
@@ -156,8 +156,7 @@ class ViewKindTest {
     void aLongHistoryIsGroupedInPartsAndLeavesEachGroupOnce() throws IOException {
         String sql = "SELECT date_trunc('hour', ts), g, count(*), sum(big) FROM t GROUP BY 1, 2";
         define("ts", 0, sql);
-        Input rows =
-                new Input.TableRows(COLUMNS, Collections.nCopies(300, randomRows(2_000, 0, 2_000)), List.of(), null);
+        Input rows = new Input.TableRows(COLUMNS, Collections.nCopies(300, randomRows(2_000, 0, 2_000)), List.of());
         String names = kind.inputColumns(table).stream().map(Column::name).collect(Collectors.joining(", "));
         Statement history = new Statement("SELECT %s FROM t".formatted(names), List.of(), Map.of("t", rows));
         try (PieceWriter out = writer();
@@ -217,7 +216,7 @@ class ViewKindTest {
 
     private Piece build(List<HotBatch> rows) throws IOException {
         try (PieceWriter out = writer()) {
-            kind.build(new Input.TableRows(kind.inputColumns(table), rows, List.of(), null), table, out, deadline);
+            kind.build(new Input.TableRows(kind.inputColumns(table), rows, List.of()), table, out, deadline);
             return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 0);
         }
     }

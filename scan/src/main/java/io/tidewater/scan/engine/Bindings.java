@@ -7,7 +7,6 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.scan.engine.wire.Request;
 import java.util.ArrayList;
@@ -89,8 +88,7 @@ final class Bindings {
     private static boolean standsAlone(Input input, RowSource source) {
         Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         names.add("");
-        return !(input instanceof Input.TableRows rows
-                        && (rows.floor() != null || !rows.files().isEmpty()))
+        return !(input instanceof Input.TableRows rows && !rows.files().isEmpty())
                 && source.columns().stream()
                         .allMatch(column -> Carriers.isCarriedAsItself(column) && names.add(column.name()));
     }
@@ -143,8 +141,7 @@ final class Bindings {
     }
 
     private String select(Input.TableRows rows) {
-        Input.Floor floor = rows.floor();
-        List<Column> columns = floor == null ? rows.columns() : with(rows.columns(), floor.time());
+        List<Column> columns = rows.columns();
         List<String> parts = new ArrayList<>();
         rows.files().stream()
                 .filter(files -> !files.paths().isEmpty())
@@ -152,14 +149,7 @@ final class Bindings {
         if (parts.isEmpty() || !rows.hot().isEmpty()) {
             parts.add(select(RowSource.hot(columns, rows.hot())));
         }
-        String union = String.join(" UNION ALL ", parts);
-        if (floor == null) {
-            return union;
-        }
-        String time = "#" + (fieldIndex(columns, floor.time()) + 1);
-        String make = floor.time().type().equals(ColumnType.TIMESTAMPTZ) ? "make_timestamptz" : "make_timestamp";
-        return "SELECT %s FROM (%s) WHERE %s IS NULL OR %s >= %s(CAST('%d' AS BIGINT))"
-                .formatted(names(rows.columns()), union, time, time, make, floor.micros());
+        return String.join(" UNION ALL ", parts);
     }
 
     private String select(List<Column> columns, Input.Files files) {
@@ -210,10 +200,6 @@ final class Bindings {
 
     private static int fieldIndex(List<Column> columns, Column wanted) {
         return columns.stream().map(Column::fieldId).toList().indexOf(wanted.fieldId());
-    }
-
-    private static String names(List<Column> columns) {
-        return columns.stream().map(column -> Identifiers.quote(column.name())).collect(joining(", "));
     }
 
     private static String literal(String text) {

@@ -1,6 +1,5 @@
 package io.tidewater.scan.engine;
 
-import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
@@ -35,13 +34,8 @@ public sealed interface Input {
      *
      * @param columns what SQL sees; it may include {@link Column#PARTITION} and {@link Column#POSITION}
      * @param hot all of these rows are read
-     * @param floor rows of both tiers below it are left out
      */
-    record TableRows(
-            List<Column> columns,
-            List<HotBatch> hot,
-            List<Files> files,
-            @Nullable Floor floor) implements Input {}
+    record TableRows(List<Column> columns, List<HotBatch> hot, List<Files> files) implements Input {}
 
     /**
      * Local Parquet files of a table.
@@ -60,12 +54,4 @@ public sealed interface Input {
 
     /** Rows by their order in a file, from 0. */
     record RowSpan(long first, long count) {}
-
-    /** A retention floor. Rows without a time are never below it. */
-    record Floor(Column time, long micros) {
-        /** Null if there is no time column or the floor is {@link Floors#NO_TIME}. */
-        public static @Nullable Floor of(@Nullable Column time, long micros) {
-            return time == null || micros == Floors.NO_TIME ? null : new Floor(time, micros);
-        }
-    }
 }

@@ -190,7 +190,7 @@ final class TaskRun {
         if (picksRows) {
             filter.addAll(batches, exchange::check);
         } else if (!batches.isEmpty()) {
-            runFragment(new Input.TableRows(job.columns(), batches, List.of(), null));
+            runFragment(new Input.TableRows(job.columns(), batches, List.of()));
         }
     }
 
@@ -245,7 +245,7 @@ final class TaskRun {
                         List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
             }
         }
-        runFragment(new Input.TableRows(job.columns(), List.of(), inputs, null));
+        runFragment(new Input.TableRows(job.columns(), List.of(), inputs));
         return OptionalLong.of(
                 all.stream().mapToLong(file -> file.footer().rowCount()).sum());
     }

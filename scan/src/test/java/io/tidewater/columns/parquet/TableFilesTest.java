@@ -191,10 +191,9 @@ class TableFilesTest {
                         new Rollup.Measure(Rollup.Function.MAX, column(15))));
         String keys = String.join(
                 "", List.of("date_trunc('hour', c4), ", "c7, ", "c10, ").subList(0, seed % 4));
-        List<List<Object>> expected =
-                query("""
+        List<List<Object>> expected = query("""
                 SELECT %s count(*), count(c5), sum(c3)::DECIMAL(38,0), sum(c10), min(c18), max(c15)
-                FROM h WHERE c8 >= -5 GROUP BY ALL""".formatted(keys), Map.of("h", new Input.TableRows(ALL, hot, List.of(), null)));
+                FROM h WHERE c8 >= -5 GROUP BY ALL""".formatted(keys), Map.of("h", new Input.TableRows(ALL, hot, List.of())));
 
         List<ColumnBatch> partials = new ArrayList<>();
         RowFilter filter = new RowFilter(ALL, List.of(new ColumnFilter(8, -5L, null, List.of())), ALL, partials::add);
@@ -287,7 +286,7 @@ class TableFilesTest {
     }
 
     private static void assertSameRows(List<Written> written, List<HotBatch> hot, String kept) {
-        Map<String, Input> inputs = Map.of("f", inputOf(written), "h", new Input.TableRows(ALL, hot, List.of(), null));
+        Map<String, Input> inputs = Map.of("f", inputOf(written), "h", new Input.TableRows(ALL, hot, List.of()));
         assertThat(query(
                         "WITH k AS (FROM h WHERE %s) (FROM f EXCEPT ALL FROM k) UNION ALL (FROM k EXCEPT ALL FROM f) LIMIT 4"
                                 .formatted(kept),
@@ -308,7 +307,7 @@ class TableFilesTest {
     }
 
     private static Input inputOf(List<Written> written) {
-        return new Input.TableRows(ALL, List.of(), List.of(new Input.Files(pathsOf(written), null)), null);
+        return new Input.TableRows(ALL, List.of(), List.of(new Input.Files(pathsOf(written), null)));
     }
 
     private static List<List<Object>> query(String sql, List<Written> written) {

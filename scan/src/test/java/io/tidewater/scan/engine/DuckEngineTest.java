@@ -143,7 +143,7 @@ class DuckEngineTest {
                 Column.POSITION,
                 new Column(3, "it's \"now\"", ColumnType.BIGINT, true),
                 new Column(4, "added", ColumnType.TEXT, true));
-        Input input = new Input.TableRows(columns, List.of(new HotBatch(7, 100, old, 1, 3)), List.of(), null);
+        Input input = new Input.TableRows(columns, List.of(new HotBatch(7, 100, old, 1, 3)), List.of());
         assertThat(rows("SELECT t.* FROM t", Map.of("t", input)))
                 .containsExactly(Arrays.asList(7, 101L, null, null), Arrays.asList(7, 102L, 3L, null));
         assertThat(rows("SELECT count(*) FROM t a, t b", Map.of("t", input))).containsExactly(List.of(4L));

@@ -41,7 +41,7 @@ public final class EngineMeasurements {
             Input hot = hotRows(ROWS);
             Path file = directory.resolve("rows.parquet");
             run(engine, over(hot, "COPY (FROM t) TO '%s' (FIELD_IDS {meter: 1, wh: 2, note: 3})".formatted(file)));
-            Input cold = new Input.TableRows(COLUMNS, List.of(), List.of(new Input.Files(List.of(file), null)), null);
+            Input cold = new Input.TableRows(COLUMNS, List.of(), List.of(new Input.Files(List.of(file), null)));
             String sums = "SELECT meter % 100, sum(wh) FROM t GROUP BY 1";
 
             measure(engine, "constant", new Statement("SELECT $1 + 1", List.of(1), Map.of()));
@@ -104,6 +104,6 @@ public final class EngineMeasurements {
                 batches.add(new HotBatch(0, row - rows + 1, builder.build(), 0, rows));
             }
         }
-        return new Input.TableRows(COLUMNS, batches, List.of(), null);
+        return new Input.TableRows(COLUMNS, batches, List.of());
     }
 }
