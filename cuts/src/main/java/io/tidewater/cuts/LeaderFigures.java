@@ -92,15 +92,10 @@ final class LeaderFigures {
     }
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
-        return sources.logs().prove(tableId).thenApply(led -> {
+        return sources.logs().provePositions(tableId).thenApply(positions -> {
             TablePlacement table = cluster.state().tables().get(tableId);
-            int schemaVersion = table == null ? 0 : table.definition().schema().version();
-            var answer = new StageProtocol.Replicated(schemaVersion, new int[led.size()], new long[led.size()]);
-            for (int index = 0; index < led.size(); index++) {
-                answer.partitions()[index] = led.get(index).partition();
-                answer.positions()[index] = led.get(index).replicated();
-            }
-            return answer;
+            return StageProtocol.Replicated.of(
+                    table == null ? 0 : table.definition().schema().version(), positions);
         });
     }
 

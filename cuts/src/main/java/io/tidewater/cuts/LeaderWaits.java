@@ -3,6 +3,7 @@ package io.tidewater.cuts;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Empty;
@@ -68,7 +69,7 @@ final class LeaderWaits {
 
     /** Completes when the stage has passed the marks, and this node still leads their partitions. */
     CompletableFuture<Empty> await(long tableId, List<Token.Mark> marks, Stage stage, Deadline deadline) {
-        if (marks.isEmpty()) {
+        if (marks.isEmpty() || (stage.isInLog() && areReplicated(tableId, marks))) {
             return CompletableFuture.completedFuture(Empty.VALUE);
         }
         CompletableFuture<Empty> done = admit(deadline);
@@ -89,6 +90,15 @@ final class LeaderWaits {
                     }
                 });
         return done;
+    }
+
+    /** Only the log's thread knows whether a mark of an earlier epoch survived. */
+    private boolean areReplicated(long tableId, List<Token.Mark> marks) {
+        long[] proved = sources.logs().provePositions(tableId).getNow(new long[0]);
+        return marks.stream()
+                .allMatch(mark -> mark.partition() < proved.length
+                        && mark.position() <= proved[mark.partition()]
+                        && Position.epoch(mark.position()) == Position.epoch(proved[mark.partition()]));
     }
 
     long changeCount(long tableId) {

@@ -24,7 +24,23 @@ final class StageProtocol {
     }
 
     /** The replicated positions that a leader can prove, and the newest schema that it has heard of. */
-    record Replicated(int schemaVersion, int[] partitions, long[] positions) {}
+    record Replicated(int schemaVersion, int[] partitions, long[] positions) {
+        /** Leaves out the partitions that have -1. */
+        static Replicated of(int schemaVersion, long[] byPartition) {
+            int count = 0;
+            for (long position : byPartition) {
+                count += position >= 0 ? 1 : 0;
+            }
+            Replicated proved = new Replicated(schemaVersion, new int[count], new long[count]);
+            for (int partition = 0, index = 0; index < count; partition++) {
+                if (byPartition[partition] >= 0) {
+                    proved.partitions[index] = partition;
+                    proved.positions[index++] = byPartition[partition];
+                }
+            }
+            return proved;
+        }
+    }
 
     /** One stage on one leader, in the order of {@link Figures#partitions}. */
     record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {}

@@ -110,6 +110,11 @@ final class QueuedLogs implements PartitionLogs {
     }
 
     @Override
+    public CompletableFuture<long[]> provePositions(long tableId) {
+        return CompletableFuture.completedFuture(node.reader().provePositions(tableId, world::nowMillis));
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         if (marks.isEmpty()) {
             return CompletableFuture.completedFuture(null);

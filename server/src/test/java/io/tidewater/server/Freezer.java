@@ -102,6 +102,18 @@ final class Freezer implements Interposer {
             }
 
             @Override
+            public CompletableFuture<long[]> provePositions(long tableId) {
+                return real.provePositions(tableId).thenApply(this::withoutFrozen);
+            }
+
+            private long[] withoutFrozen(long[] positions) {
+                if (whollyFrozen && frozen >= 0 && frozen < positions.length) {
+                    positions[frozen] = -1;
+                }
+                return positions;
+            }
+
+            @Override
             public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
                 return whollyFrozen && marks.stream().anyMatch(mark -> mark.partition() == frozen)
                         ? new CompletableFuture<>()

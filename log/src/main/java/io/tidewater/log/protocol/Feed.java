@@ -78,7 +78,12 @@ final class Feed {
             transfer = null;
             step = Step.RESUME;
             link.wake(this);
+            onLease();
         }
+    }
+
+    void onLease() {
+        leadership.publishLease();
     }
 
     void onSynced(long number) {
@@ -88,6 +93,7 @@ final class Feed {
     void probeAgainLater() {
         step = Step.PROBE;
         link.park(this);
+        onLease();
     }
 
     /** Adds about as many bytes of items as there is room for, and returns how many. */

@@ -2,6 +2,7 @@ package io.tidewater.log.protocol;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Position;
+import io.tidewater.log.replica.Lease;
 import io.tidewater.log.replica.LogRecord;
 import io.tidewater.log.replica.Producer;
 import io.tidewater.log.replica.Replica;
@@ -65,6 +66,7 @@ final class Leadership {
     private final List<Feed> feeds = new ArrayList<>(2);
     private final int quorum;
     private final long[] votes;
+    private final Lease lease = new Lease();
     private final Map<String, Writer> writers = new HashMap<>();
     private final PriorityQueue<Waiter<?>> waiters =
             new PriorityQueue<>(2, Comparator.comparingLong(Waiter::recordNumber));
@@ -206,7 +208,8 @@ final class Leadership {
         }
         if (phase == Phase.STARTING) {
             phase = Phase.SERVING;
-            replica.setLed(true);
+            publishLease();
+            replica.setLed(lease);
             leaders.progressed(partition.table);
         }
         while (!waiters.isEmpty() && waiters.element().recordNumber() <= replica.committedNumber()) {
@@ -226,6 +229,10 @@ final class Leadership {
     /** Until then no other leader answers anything. */
     long leaseUntilMillis() {
         return byQuorum(Long.MAX_VALUE, Feed::leaseUntilMillis);
+    }
+
+    void publishLease() {
+        lease.holdUntil(isServing() ? leaseUntilMillis() : Long.MIN_VALUE);
     }
 
     boolean hasQuorum(long nowMillis) {
@@ -267,6 +274,7 @@ final class Leadership {
     boolean retire() {
         if (phase == Phase.SERVING) {
             phase = Phase.RETIRING;
+            publishLease();
             retiredMillis = local.now();
         }
         return phase != Phase.RETIRING || !hasUnreplicated() || local.now() - retiredMillis >= Timing.HANDOVER_MILLIS;
@@ -275,13 +283,14 @@ final class Leadership {
     void stop() {
         if (phase != Phase.STARTING) {
             partition.owesTail = hasUnreplicated();
-            replica.setLed(false);
+            replica.setLed(null);
             leaders.progressed(partition.table);
         }
         if (phase != Phase.STOPPED) {
             local.shares().moveTable(partition.table.usage, -replica.backlogBytes());
         }
         phase = Phase.STOPPED;
+        publishLease();
         writers.clear();
         replica.onShelved(_ -> {});
         feeds.forEach(Feed::stop);

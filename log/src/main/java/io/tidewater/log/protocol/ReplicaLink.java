@@ -161,6 +161,7 @@ final class ReplicaLink {
             switchSession(pong.session());
         }
         leaseUntilMillis = pong.sentMillis() + Timing.LEASE_USED_MILLIS;
+        feeds.forEach(Feed::onLease);
         parked.forEach(this::wake);
         parked.clear();
     }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads committed records for queries and seals, on their own threads. */
@@ -70,6 +71,17 @@ public final class HotReader {
         long[] positions = new long[partitionCount];
         Arrays.fill(positions, -1);
         forEachLed(tableId, replica -> positions[replica.id().partition()] = replica.committedPosition());
+        return positions;
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#provePositions}. */
+    public long[] provePositions(long tableId, LongSupplier clock) {
+        AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
+        long[] positions = new long[replicas.length()];
+        for (int partition = 0; partition < positions.length; partition++) {
+            Replica replica = replicas.get(partition);
+            positions[partition] = replica == null ? -1 : replica.provenPosition(clock);
+        }
         return positions;
     }
 

@@ -8,6 +8,7 @@ import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +50,7 @@ public final class Replica {
 
     private long snapshotDurable;
 
-    private volatile boolean led;
+    private volatile @Nullable Lease lease;
     private volatile long committedPosition;
     private volatile long sealableBytes;
 
@@ -141,9 +142,9 @@ public final class Replica {
         shelved = listener;
     }
 
-    /** Tells readers whether this node answers for the partition. */
-    public void setLed(boolean value) {
-        led = value;
+    /** Tells readers under which lease this node answers for the partition, or that it does not. */
+    public void setLed(@Nullable Lease value) {
+        lease = value;
     }
 
     public LogSummary summary() {
@@ -239,7 +240,7 @@ public final class Replica {
         reset(new RecordIndex(wal, LogMark.START), 0, new Ledger(PartitionState.empty(id.partition()), none), none);
         noteSnapshot(0, 0, 0);
         hasLog = false;
-        led = false;
+        lease = null;
     }
 
     /** Commits as far as the accepted records say that their leader had, once that is worth a visit to the ledger. */
@@ -292,7 +293,14 @@ public final class Replica {
     }
 
     boolean isLed() {
-        return led;
+        return lease != null;
+    }
+
+    /** The figure is read before the lease is checked, so that a pause in between cannot make an old one pass. */
+    long provenPosition(LongSupplier clock) {
+        Lease held = lease;
+        long position = committedPosition;
+        return held != null && held.holdsAt(clock.getAsLong()) ? position : -1;
     }
 
     long sealableBytes() {

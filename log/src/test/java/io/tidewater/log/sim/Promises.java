@@ -129,7 +129,16 @@ public final class Promises {
                         rows.covered().through(range);
             }
         }
-        node.log().prove(TABLE).forEach(led -> checkFigures(node, led));
+        List<LedPartition> proved = node.log().prove(TABLE);
+        proved.forEach(led -> checkFigures(node, led));
+        long[] published = node.log().reader().provePositions(TABLE, node::clockMillis);
+        Invariant.WATERMARKS_NEVER_GO_BACK.require(
+                Arrays.equals(
+                        proved.stream().mapToLong(LedPartition::replicated).toArray(),
+                        Arrays.stream(published)
+                                .filter(position -> position >= 0)
+                                .toArray()),
+                () -> node.id() + " shows other threads " + Arrays.toString(published) + " but proves " + proved);
         long backlog = node.log().load().backlogBytes();
         Invariant.OVERLOAD_IS_REFUSED.require(
                 backlog <= MAX_BUDGETS * world.limits.backlogBytes(),

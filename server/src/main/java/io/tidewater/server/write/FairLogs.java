@@ -105,6 +105,11 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<long[]> provePositions(long tableId) {
+        return logs.provePositions(tableId);
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         return logs.await(marks, level, deadline);
     }

@@ -129,6 +129,11 @@ class FairLogsTest implements PartitionLogs {
     }
 
     @Override
+    public CompletableFuture<long[]> provePositions(long tableId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         throw new UnsupportedOperationException();
     }

@@ -32,6 +32,12 @@ public interface PartitionLogs {
     CompletableFuture<List<LedPartition>> prove(long tableId);
 
     /**
+     * By partition, the replicated position of each that this node leads and can prove now, and -1 elsewhere. The array
+     * is empty if the log does not know the table. It is usually complete on return, with no visit to the log's thread.
+     */
+    CompletableFuture<long[]> provePositions(long tableId);
+
+    /**
      * Completes once each position has survived and is replicated, or only accepted if {@code level} says so. It fails
      * with POSITION_LOST if one lies beyond its epoch's surviving end, and with TIMEOUT at the deadline.
      */
