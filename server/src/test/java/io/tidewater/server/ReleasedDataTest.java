@@ -66,6 +66,12 @@ class ReleasedDataTest {
                     .isTrue();
             assertThat(write(cluster, rows, Level.DURABLE).get("duplicate").asBoolean())
                     .isFalse();
+
+            // The cluster has been given an ID, and it has reached the nodes' folders.
+            cluster.stop(2);
+            cluster.start(2, Map.of("store.prefix", "other"));
+            InProcessCluster.eventually(
+                    () -> cluster.send(cluster.request(2, "/health")).text().contains("its folder belongs to cluster"));
         }
     }
 

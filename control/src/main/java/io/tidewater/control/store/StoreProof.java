@@ -11,6 +11,7 @@ import io.tidewater.spi.objects.ObjectStore;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -123,7 +124,7 @@ final class StoreProof {
 
     private static List<String> answering(boolean seen, Map<String, Boolean> answers) {
         return answers.keySet().stream()
-                .filter(voter -> answers.get(voter) == seen)
+                .filter(voter -> Objects.equals(answers.get(voter), seen))
                 .toList();
     }
 
