@@ -21,9 +21,9 @@ import org.apache.commons.io.file.PathUtils;
 /** Prints what statements cost in time and in CPU, the engine's process included. journal/engine-process.md runs it. */
 public final class EngineMeasurements {
     private static final List<Column> COLUMNS = List.of(
-            new Column(1, "meter", ColumnType.BIGINT, true),
-            new Column(2, "wh", ColumnType.INTEGER, true),
-            new Column(3, "note", ColumnType.TEXT, true));
+            new Column(11, "meter", ColumnType.BIGINT, true),
+            new Column(12, "wh", ColumnType.INTEGER, true),
+            new Column(13, "note", ColumnType.TEXT, true));
 
     private static final int ROWS = 2_000_000;
     private static final long MILLIS = 2_000;
@@ -40,7 +40,7 @@ public final class EngineMeasurements {
             System.out.printf("first statement: %d ms%n", (System.nanoTime() - startNanos) / 1_000_000);
             Input hot = hotRows(ROWS);
             Path file = directory.resolve("rows.parquet");
-            run(engine, over(hot, "COPY (FROM t) TO '%s' (FIELD_IDS {meter: 1, wh: 2, note: 3})".formatted(file)));
+            run(engine, over(hot, "COPY (FROM t) TO '%s' (FIELD_IDS {meter: 11, wh: 12, note: 13})".formatted(file)));
             Input cold = new Input.TableRows(COLUMNS, List.of(), List.of(new Input.Files(List.of(file), null)));
             String sums = "SELECT meter % 100, sum(wh) FROM t GROUP BY 1";
 
