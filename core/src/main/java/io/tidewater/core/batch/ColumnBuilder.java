@@ -157,6 +157,18 @@ public final class ColumnBuilder {
             }
             return;
         }
+        if (widthBytes == 0 && source.type().equals(column.type()) && !source.hasNulls()) {
+            int start = source.intAt(fromRow);
+            int length = source.intAt(toRow) - start;
+            reserveData(length);
+            MemorySegment.copy(
+                    source.bytes(), ValueLayout.JAVA_BYTE, source.dataOffset() + start, data, dataBytes, length);
+            for (int row = fromRow; row < toRow; row++) {
+                addInt(dataBytes + source.intAt(row + 1) - start);
+            }
+            dataBytes += length;
+            return;
+        }
         for (int row = fromRow; row < toRow; row++) {
             if (widthBytes == 0 && !source.isNull(row)) {
                 addBytes(source.sliceAt(row));

@@ -35,7 +35,7 @@ final class Feed {
     Portion next() {
         List<Integer> columns = wanted.columns();
         int rows = 0;
-        while (rows < MAX_PORTION_ROWS && builder.sizeBytes() < PORTION_BYTES || rows == 0) {
+        while (rows == 0 || (rows < MAX_PORTION_ROWS && builder.sizeBytes() < PORTION_BYTES)) {
             if (piece == null || nextRow == piece.toRow()) {
                 if (rows >= ENOUGH_ROWS && !source.isAtHand()) {
                     break;

@@ -150,6 +150,16 @@ class DuckEngineTest {
     }
 
     @Test
+    void rowsThatSpanManyPortionsArriveWhole() {
+        String rows =
+                "SELECT range id, repeat('x', range % 40) || range note, nullif(range % 7, 0)::TEXT gap FROM range(200000)";
+        BatchStream made = engine.run(Statement.of(rows), soon());
+        Input input = new Input.Batches(made.columns(), made.drain());
+        String digest = "SELECT count(*), sum(hash(id, note, gap)) FROM ";
+        assertThat(rows(digest + "t", Map.of("t", input))).isEqualTo(rows(digest + "(" + rows + ")", Map.of()));
+    }
+
+    @Test
     void aReusedPlanReadsTheNewRows() {
         for (int rows = 0; rows < 5; rows++) {
             try (Engine.Spool spool =

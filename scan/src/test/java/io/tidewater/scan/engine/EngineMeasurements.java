@@ -26,6 +26,7 @@ public final class EngineMeasurements {
             new Column(13, "note", ColumnType.TEXT, true));
 
     private static final int ROWS = 2_000_000;
+    private static final long WARM_UP_MILLIS = 6_000;
     private static final long MILLIS = 2_000;
 
     private EngineMeasurements() {}
@@ -56,18 +57,18 @@ public final class EngineMeasurements {
     }
 
     private static void measure(Engine engine, String name, Statement statement) {
-        repeat(engine, statement);
+        repeat(engine, statement, WARM_UP_MILLIS);
         long startNanos = System.nanoTime();
         long startCpuNanos = cpuNanos();
-        int runs = repeat(engine, statement);
+        int runs = repeat(engine, statement, MILLIS);
         System.out.printf(
                 "%s: %.3f ms, %.3f ms of CPU%n",
                 name, (System.nanoTime() - startNanos) / 1e6 / runs, (cpuNanos() - startCpuNanos) / 1e6 / runs);
     }
 
-    private static int repeat(Engine engine, Statement statement) {
+    private static int repeat(Engine engine, Statement statement, long millis) {
         int runs = 0;
-        for (Deadline end = Deadline.afterMillis(MILLIS); !end.hasPassed(); runs++) {
+        for (Deadline end = Deadline.afterMillis(millis); !end.hasPassed(); runs++) {
             run(engine, statement);
         }
         return runs;
