@@ -75,7 +75,9 @@ final class NodeSurroundings implements Surroundings {
         Message message = envelope.message();
         boolean aboutLease = message instanceof Message.Ping
                 || message instanceof Message.Pong
-                || message instanceof Message.SessionEnded;
+                || message instanceof Message.SessionEnded
+                || message instanceof Message.Inquiry
+                || message instanceof Message.Vouched;
         peers.send(nodeId, aboutLease ? PING : STREAM, envelope);
     }
 

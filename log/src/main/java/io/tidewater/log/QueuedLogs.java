@@ -17,17 +17,20 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Surroundings;
+import io.tidewater.log.replica.HotReader;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hands requests to the log's thread, as far as its queue allows. */
@@ -101,17 +104,27 @@ final class QueuedLogs implements PartitionLogs {
 
     @Override
     public CompletableFuture<List<LedPartition>> prove(long tableId) {
-        if (check("", 2 * maxQueuedBytes) != null) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        CompletableFuture<List<LedPartition>> answer = new CompletableFuture<>();
-        thread.submit(() -> answer.complete(node.prove(tableId)), () -> answer.complete(List.of()), 0);
-        return answer;
+        return proof(answer -> node.prove(tableId, answer), List.of());
     }
 
     @Override
     public CompletableFuture<long[]> provePositions(long tableId) {
-        return CompletableFuture.completedFuture(node.reader().provePositions(tableId, world::nowMillis));
+        long[] positions = node.reader().provePositions(tableId, world::nowMillis);
+        for (long position : positions) {
+            if (position == HotReader.IN_DOUBT) {
+                return prove(tableId).thenApply(led -> {
+                    Arrays.fill(positions, -1);
+                    led.forEach(one -> positions[one.partition()] = one.replicated());
+                    return positions;
+                });
+            }
+        }
+        return CompletableFuture.completedFuture(positions);
+    }
+
+    @Override
+    public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
+        return proof(answer -> node.proveFor(tableId, leaderId, answer), new long[0]);
     }
 
     @Override
@@ -140,6 +153,15 @@ final class QueuedLogs implements PartitionLogs {
         };
         thread.submit(awaitEach, () -> all.refuse(stopped()), (long) MARK_BYTES * marks.size());
         return all.answer();
+    }
+
+    private <T> CompletableFuture<T> proof(Consumer<Consumer<T>> question, T nothing) {
+        if (check("", 2 * maxQueuedBytes) != null) {
+            return CompletableFuture.completedFuture(nothing);
+        }
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        thread.submit(() -> question.accept(answer::complete), () -> answer.complete(nothing), 0);
+        return answer;
     }
 
     private <T> Call<T> call(int timeoutMillis) {

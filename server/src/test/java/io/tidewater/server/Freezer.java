@@ -106,6 +106,11 @@ final class Freezer implements Interposer {
                 return real.provePositions(tableId).thenApply(this::withoutFrozen);
             }
 
+            @Override
+            public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
+                return real.provePositionsFor(tableId, leaderId).thenApply(this::withoutFrozen);
+            }
+
             private long[] withoutFrozen(long[] positions) {
                 if (whollyFrozen && frozen >= 0 && frozen < positions.length) {
                     positions[frozen] = -1;

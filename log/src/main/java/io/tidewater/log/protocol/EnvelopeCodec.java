@@ -60,6 +60,14 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             }
             case Ask(List<Item> items) -> writeItems(items, out.writeByte(6));
             case Tell(List<Item> items) -> writeItems(items, out.writeByte(7));
+            case Message.Compare(long ticket, List<Item> items) ->
+                writeItems(items, out.writeByte(8).writeLong(ticket));
+            case Message.Compared(long ticket, List<Item> items) ->
+                writeItems(items, out.writeByte(9).writeLong(ticket));
+            case Message.Inquiry(long ticket, List<Item> items) ->
+                writeItems(items, out.writeByte(10).writeLong(ticket));
+            case Message.Vouched(long ticket, List<Item> items) ->
+                writeItems(items, out.writeByte(11).writeLong(ticket));
         }
     }
 
@@ -79,6 +87,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 5 -> new Ack(in.readLong(), in.readLong(), in.readLong(), in.readFloat(), readItems(in, view));
             case 6 -> new Ask(readItems(in, view));
             case 7 -> new Tell(readItems(in, view));
+            case 8 -> new Message.Compare(in.readLong(), readItems(in, view));
+            case 9 -> new Message.Compared(in.readLong(), readItems(in, view));
+            case 10 -> new Message.Inquiry(in.readLong(), readItems(in, view));
+            case 11 -> new Message.Vouched(in.readLong(), readItems(in, view));
             default -> throw new IllegalArgumentException("No log message has tag " + tag);
         };
         return new Envelope(incarnation, runId, message);
@@ -121,6 +133,8 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         producers,
                         out.writeByte(14).writeLong(location).writeLong(low).writeLong(high));
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
+            case Item.Serving() -> out.writeByte(15);
+            case Item.Through(long number) -> out.writeByte(16).writeLong(number);
             case Fence() -> out.writeByte(9);
             case Fenced(LogSummary log, LogMark durable, boolean counts, List<Item.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
@@ -160,6 +174,8 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case 12 -> new Fetched(in.readLong(), in.readBoolean());
             case 13 -> new Item.Discard();
             case 14 -> new Item.Shelve(new ShelfCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));
+            case 15 -> new Item.Serving();
+            case 16 -> new Item.Through(in.readLong());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }

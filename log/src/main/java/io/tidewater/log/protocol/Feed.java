@@ -30,6 +30,7 @@ final class Feed {
     private @Nullable Transfer transfer;
     private long sent;
     private long durableSent;
+    private boolean servingSent;
     private long synced;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
@@ -120,7 +121,12 @@ final class Feed {
         if (step == Step.RESUME) {
             bytes += add(items, new Item.Resume(sent, replica.lastNumber()), 0);
             durableSent = 0;
+            servingSent = false;
             step = Step.STREAM;
+        }
+        if (!servingSent && leadership.isServing()) {
+            servingSent = true;
+            bytes += add(items, new Item.Serving(), 0);
         }
         if (link.fill() >= Admission.OVERFULL && leadership.canDoWithout(this)) {
             link.park(this);

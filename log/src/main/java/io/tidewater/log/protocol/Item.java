@@ -34,6 +34,12 @@ public record Item(PartitionId partition, int epoch, Body body) {
     /** Leader to follower: the catalog holds all up to here. */
     public record Durable(LogMark mark) implements Body {}
 
+    /** Leader to follower: earlier leases have run out, and this epoch answers. */
+    public record Serving() implements Body {}
+
+    /** A record number, whose meaning the message gives. */
+    public record Through(long number) implements Body {}
+
     /** Follower to leader: what it has. */
     public record Holds(LogSummary log) implements Body {}
 

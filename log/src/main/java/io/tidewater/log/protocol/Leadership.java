@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -67,12 +68,14 @@ final class Leadership {
     private final int quorum;
     private final long[] votes;
     private final Lease lease = new Lease();
+    private final AppendTimes uncommitted = new AppendTimes();
     private final Map<String, Writer> writers = new HashMap<>();
     private final PriorityQueue<Waiter<?>> waiters =
             new PriorityQueue<>(2, Comparator.comparingLong(Waiter::recordNumber));
 
     private Phase phase = Phase.STARTING;
     private long retiredMillis;
+    private long clearedTicket;
     private boolean activationReported;
     private boolean rolloverRequested;
 
@@ -148,6 +151,10 @@ final class Leadership {
         if (!replica.append(kind, position, origin, batch)) {
             return false;
         }
+        if (votes.length == Partition.VOUCHING_REPLICAS) {
+            uncommitted.appended(replica.lastNumber(), local.now());
+            lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
+        }
         feeds.forEach(Feed::wake);
         leaders.markBusy(this);
         if (Position.index(position) >= local.limits().rolloverIndex() && !rolloverRequested) {
@@ -206,8 +213,11 @@ final class Leadership {
             replica.commit(syncedByQuorum);
             leaders.progressed(partition.table);
         }
+        uncommitted.committed(replica.committedNumber());
+        lease.setUnvouchedUntil(uncommitted.unvouchedUntilMillis());
         if (phase == Phase.STARTING) {
             phase = Phase.SERVING;
+            feeds.forEach(Feed::wake);
             publishLease();
             replica.setLed(lease);
             leaders.progressed(partition.table);
@@ -229,6 +239,21 @@ final class Leadership {
     /** Until then no other leader answers anything. */
     long leaseUntilMillis() {
         return byQuorum(Long.MAX_VALUE, Feed::leaseUntilMillis);
+    }
+
+    /** Whether all is committed that the followers had vouched for at this time, or when this inquiry was sent. */
+    boolean coversVouched(long sinceMillis, long ticket) {
+        return lease.isUnvouchedAt(sinceMillis) || clearedTicket >= ticket;
+    }
+
+    void onVouched(long ticket, long number) {
+        if (number <= replica.committedNumber()) {
+            clearedTicket = Math.max(clearedTicket, ticket);
+        }
+    }
+
+    void forEachFollower(Consumer<String> action) {
+        feeds.forEach(feed -> action.accept(feed.link.nodeId()));
     }
 
     void publishLease() {

@@ -24,12 +24,12 @@ import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.node.Metrics;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,9 @@ public final class LogNode {
     private final Sequencer sequencer;
     private final BatchSearches searches;
     private final Lobby lobby;
+    private final Proofs proofs;
+    private final Tails tails;
+    private final Vouching vouching;
     private final Map<String, Upstream> upstreams = new TreeMap<>();
 
     private long tickedMillis;
@@ -85,6 +88,9 @@ public final class LogNode {
         searches = new BatchSearches(local);
         sequencer = new Sequencer(local, admission, searches, metrics);
         lobby = new Lobby(local);
+        proofs = new Proofs(local, partitions);
+        tails = new Tails(local, partitions, admission::fill);
+        vouching = new Vouching(local, partitions, leaders, tails);
         tickedMillis = local.now();
         upkeepMillis = tickedMillis;
     }
@@ -147,6 +153,10 @@ public final class LogNode {
             case Message.Ack ack -> leaders.onAck(leaders.link(from), ack);
             case Message.Ask ask -> Witness.answer(local, partitions, from, envelope.runId(), ask.items());
             case Message.Tell tell -> recoveries.onTell(from, envelope.runId(), tell.items());
+            case Message.Compare compare -> tails.onCompare(from, compare);
+            case Message.Compared compared -> vouching.onCompared(from, compared);
+            case Message.Inquiry inquiry -> proofs.onInquiry(from, inquiry);
+            case Message.Vouched vouched -> proofs.onVouched(vouched);
         }
     }
 
@@ -195,19 +205,18 @@ public final class LogNode {
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#prove}. */
+    public void prove(long tableId, Consumer<List<LedPartition>> answer) {
+        proofs.prove(tableId, answer);
+    }
+
+    /** The same without the partitions whose followers would have to be asked. */
     public List<LedPartition> prove(long tableId) {
-        Table table = partitions.table(tableId);
-        List<LedPartition> proved = new ArrayList<>();
-        // Only this thread changes the figures, so they are the same now as when they are copied.
-        long now = local.now();
-        for (int number = 0; table != null && number < table.partitions.length; number++) {
-            Partition partition = table.partitions[number];
-            Leadership leadership = partition == null ? null : partition.leadership;
-            if (leadership != null && leadership.isServing() && leadership.leaseUntilMillis() > now) {
-                proved.add(leadership.figures(now));
-            }
-        }
-        return proved;
+        return proofs.proveAtOnce(tableId);
+    }
+
+    /** See {@link io.tidewater.spi.log.PartitionLogs#provePositionsFor}. */
+    public void proveFor(long tableId, String leaderId, Consumer<long[]> answer) {
+        vouching.prove(tableId, leaderId, answer);
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#markDurable}. */
@@ -242,6 +251,8 @@ public final class LogNode {
         partitions.all().forEach(Partition::stopLeading);
         lobby.abandon();
         searches.abandon();
+        proofs.abandon();
+        vouching.abandon();
     }
 
     /** To be called every {@link Timing#TICK_MILLIS}. */
@@ -260,6 +271,7 @@ public final class LogNode {
         }
         leaders.tick(now);
         searches.tick();
+        proofs.tick();
         recoveries.wake();
         local.backlog().producers().step(partitions.replicas());
         trimmer.step(partitions.replicas());
@@ -283,6 +295,8 @@ public final class LogNode {
                 && tickedMillis - writtenMillis > Timing.SILENCE_MILLIS
                 && recoveries.isIdle()
                 && searches.isIdle()
+                && proofs.isIdle()
+                && vouching.isIdle()
                 && leaders.isIdle();
     }
 
@@ -297,6 +311,7 @@ public final class LogNode {
 
     /** With {@code gathering} the sync is put off until every leader that this node follows has records in it. */
     public void finishTurn(boolean gathering) {
+        vouching.finishTurn();
         if (!isRegistered()) {
             return;
         }
@@ -308,7 +323,9 @@ public final class LogNode {
         }
         float fill = admission.fill();
         upstreams.values().forEach(upstream -> upstream.acknowledge(fill));
+        tails.finishTurn();
         leaders.finishTurn();
+        proofs.finishTurn();
     }
 
     private boolean isRegistered() {

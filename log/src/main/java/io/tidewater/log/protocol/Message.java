@@ -35,4 +35,16 @@ public sealed interface Message {
 
     /** The answer to an {@link Ask}. */
     record Tell(List<Item> items) implements Message {}
+
+    /** Follower to follower: any records that the receiver lacks, and where the sender's logs end. */
+    record Compare(long ticket, List<Item> items) implements Message {}
+
+    /** The same in answer, once the sender has fsynced its logs that far. */
+    record Compared(long ticket, List<Item> items) implements Message {}
+
+    /** Leader to follower: how far have you vouched for these partitions? */
+    record Inquiry(long ticket, List<Item> items) implements Message {}
+
+    /** The answer to an {@link Inquiry}. */
+    record Vouched(long ticket, List<Item> items) implements Message {}
 }

@@ -1,6 +1,7 @@
 package io.tidewater.log.protocol;
 
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.Position;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Partition {
     static final long UNKNOWN_HOLDER = 0;
 
+    /** With this many replicas, the followers together are a quorum that meets every other. */
+    static final int VOUCHING_REPLICAS = 3;
+
     /** A lease that was granted to an earlier leader. */
     private record Grant(long holderRunId, long untilMillis) {}
 
@@ -29,12 +33,17 @@ final class Partition {
     /** Whether it led, and may hold accepted rows that its successor has yet to fetch. */
     boolean owesTail;
 
+    /** Its log has gained no record from another node since this time. */
+    long receivedMillis;
+
     @Nullable
     Leadership leadership;
 
     private final Set<Partition> behind;
     private boolean counts;
     private int fence;
+    private int servingEpoch;
+    private long vouchedNumber;
     private @Nullable Upstream leader;
     private final List<Grant> grants = new ArrayList<>(1);
 
@@ -65,6 +74,8 @@ final class Partition {
     void caughtUp() {
         if (!counts) {
             counts = true;
+            // An earlier run may have vouched for any of it.
+            vouch(replica.lastNumber());
             behind.remove(this);
         }
     }
@@ -91,12 +102,41 @@ final class Partition {
         owesTail = false;
     }
 
+    void heardServing(long nowMillis) {
+        servingEpoch = fence;
+        receivedMillis = nowMillis;
+    }
+
+    /** Whether it is one of just two followers of this epoch, and its log is the start of that leader's. */
+    boolean mayVouch(int epoch, long nowMillis) {
+        Assignment assignment = assignment();
+        return epoch == fence
+                && counts
+                && servingEpoch == epoch
+                && assignment.epoch() == epoch
+                && assignment.replicas().size() == VOUCHING_REPLICAS
+                && leader != null
+                && nowMillis < leader.grantedUntilMillis() + Timing.STAND_IN_MILLIS
+                && replica.isWhole()
+                && Position.epoch(replica.last().position()) == epoch;
+    }
+
+    void vouch(long number) {
+        vouchedNumber = Math.max(vouchedNumber, number);
+    }
+
+    /** In this epoch it has helped to vouch for no record beyond this one. */
+    long vouchedNumber() {
+        return vouchedNumber;
+    }
+
     /** Shuts out the leader so far, on behalf of the given run, and remembers how long it may still rely on this node. */
     void raiseFence(int epoch, long byRunId, long nowMillis) {
         if (epoch <= fence) {
             return;
         }
         fence = epoch;
+        vouchedNumber = 0;
         catchUpTarget = Long.MAX_VALUE;
         stopLeading();
         // A leader that moves on to its own next epoch has stopped the old one itself.

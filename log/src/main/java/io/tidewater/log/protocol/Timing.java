@@ -1,6 +1,6 @@
 package io.tidewater.log.protocol;
 
-/** The protocol's times. Safety rests on the two lease times alone, which all nodes must agree on. */
+/** The protocol's times. Safety rests on the two lease times and those for vouching, which all nodes must agree on. */
 public final class Timing {
     /** How often a driver calls {@link LogNode#tick}. */
     public static final long TICK_MILLIS = 20;
@@ -15,6 +15,21 @@ public final class Timing {
 
     /** How long a leader relies on one. The difference allows for clocks that run at different rates. */
     static final long LEASE_USED_MILLIS = 570;
+
+    /** How long a follower has had a record before it vouches for it. */
+    static final long VOUCHED_AGE_MILLIS = 10;
+
+    /** How long after an append a leader relies on that. The difference allows for rounding and for clocks' rates. */
+    static final long UNVOUCHED_MILLIS = 8;
+
+    /**
+     * How long followers stand in for a silent leader. Both might be cut off together, and the cluster go on without
+     * fencing either: after a restore, which waits longer than this, or once both are declared gone.
+     */
+    static final long STAND_IN_MILLIS = 3_000;
+
+    /** How long a proof waits for other replicas, before it leaves their partitions out. */
+    static final long EXCHANGE_MILLIS = 100;
 
     /** Longer than a garbage collection or a busy machine holds up a healthy node. */
     static final long SILENCE_MILLIS = 1_000;

@@ -80,8 +80,9 @@ final class Upstream {
         }
         received = push.through();
         List<Item> answers = new ArrayList<>();
+        long now = local.now();
         for (Item item : push.items()) {
-            if (!take(item, answers)) {
+            if (!take(item, answers, now)) {
                 // The disk is full. The leader finds out with its next ping, which paces the retries.
                 newSession();
                 return;
@@ -133,7 +134,7 @@ final class Upstream {
                 && unsynced.getFirst().walEnd() <= local.wal().synced();
     }
 
-    private boolean take(Item item, List<Item> answers) {
+    private boolean take(Item item, List<Item> answers, long nowMillis) {
         if (item.body() instanceof Item.Probe(LogMark durable)) {
             answers.add(new Item(item.partition(), item.epoch(), probe(item, durable)));
             return true;
@@ -148,12 +149,14 @@ final class Upstream {
                 if (!replica.fits(record) || !replica.accept(record)) {
                     return false;
                 }
+                partition.receivedMillis = nowMillis;
                 answerSynced(item, record.number(), answers);
             }
             case Item.Resume(long shared, long target) -> {
                 partition.catchUpTarget = target;
                 answerSynced(item, shared, answers);
             }
+            case Item.Serving() -> partition.heardServing(nowMillis);
             case Item.Discard() -> partition.discard();
             case Item.Shelve(ShelfCopy shelf) -> {
                 return replica.receive(shelf);

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads committed records for queries and seals, on their own threads. */
 public final class HotReader {
+    /** In place of a position that the followers may have passed, which only the log's thread can find out. */
+    public static final long IN_DOUBT = -2;
+
     private static final AtomicReferenceArray<@Nullable Replica> NO_TABLE = new AtomicReferenceArray<>(0);
 
     private final Wal wal;
@@ -74,13 +77,14 @@ public final class HotReader {
         return positions;
     }
 
-    /** See {@link io.tidewater.spi.log.PartitionLogs#provePositions}. */
+    /** See {@link io.tidewater.spi.log.PartitionLogs#provePositions}, but any may be {@link #IN_DOUBT}. */
     public long[] provePositions(long tableId, LongSupplier clock) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         long[] positions = new long[replicas.length()];
+        long askedMillis = clock.getAsLong();
         for (int partition = 0; partition < positions.length; partition++) {
             Replica replica = replicas.get(partition);
-            positions[partition] = replica == null ? -1 : replica.provenPosition(clock);
+            positions[partition] = replica == null ? -1 : replica.provenPosition(askedMillis, clock);
         }
         return positions;
     }

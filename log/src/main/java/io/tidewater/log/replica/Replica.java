@@ -297,10 +297,13 @@ public final class Replica {
     }
 
     /** The figure is read before the lease is checked, so that a pause in between cannot make an old one pass. */
-    long provenPosition(LongSupplier clock) {
+    long provenPosition(long askedMillis, LongSupplier clock) {
         Lease held = lease;
-        long position = committedPosition;
-        return held != null && held.holdsAt(clock.getAsLong()) ? position : -1;
+        if (held == null) {
+            return -1;
+        }
+        long position = held.isUnvouchedAt(askedMillis) ? committedPosition : HotReader.IN_DOUBT;
+        return held.holdsAt(clock.getAsLong()) ? position : -1;
     }
 
     long sealableBytes() {

@@ -38,10 +38,13 @@ public final class Simulation {
                 .mapToObj(number -> new SimProducer(world, "p" + number, maxRows))
                 .toList();
         PassingProducers passing = new PassingProducers(world);
+        SimReader reader = new SimReader(world);
+        reader.keepAsking();
         boolean plannedOnly = scheduler.chance(0.1);
         Faults faults = new Faults(world, plannedOnly);
         scheduler.runFor(FAULT_MILLIS);
         faults.stop();
+        reader.stop();
         lake.seals = _ -> true;
         lake.maxSealBytes = Integer.MAX_VALUE;
         passing.stopped = true;

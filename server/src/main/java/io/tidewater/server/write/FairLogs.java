@@ -110,6 +110,11 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
+        return logs.provePositionsFor(tableId, leaderId);
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         return logs.await(marks, level, deadline);
     }

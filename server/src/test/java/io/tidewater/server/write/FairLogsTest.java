@@ -134,6 +134,11 @@ class FairLogsTest implements PartitionLogs {
     }
 
     @Override
+    public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         throw new UnsupportedOperationException();
     }

@@ -33,9 +33,19 @@ public interface PartitionLogs {
 
     /**
      * By partition, the replicated position of each that this node leads and can prove now, and -1 elsewhere. The array
-     * is empty if the log does not know the table. It is usually complete on return, with no visit to the log's thread.
+     * is empty if the log does not know the table. It is complete on return, unless a record has waited some milliseconds
+     * for its commit; then it takes a round trip to a follower.
      */
     CompletableFuture<long[]> provePositions(long tableId);
+
+    /**
+     * Stands in for a late leader. By partition, a position for each that this node follows from that leader, and -1
+     * where it cannot tell; the array may be empty. The position covers all that was replicated before the call and is
+     * never lost, and no cut or watermark that is asked for afterwards lies below it. {@link HotTier#pin} on this node
+     * then covers it, though on the leader it may not yet. It takes a round trip to the other follower, up to 10 ms more
+     * if the leader is still sending, and gives up within about 200 ms.
+     */
+    CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId);
 
     /**
      * Completes once each position has survived and is replicated, or only accepted if {@code level} says so. It fails

@@ -1,0 +1,158 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.spi.log.LedPartition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Gives out a leader's figures, which must not lie below what its followers have {@linkplain Vouching vouched} for. They
+ * vouch for no young record, so usually there is nothing to check. While an older one is uncommitted, the figure waits
+ * for the commit, or for either follower to say that it has vouched for nothing that is uncommitted.
+ */
+final class Proofs {
+    private static final int MAX_WAITING = 10_000;
+
+    /** {@code ticket} is that of the first inquiry to be sent after the call. */
+    private record Waiting(
+            long tableId, long sinceMillis, long ticket, Deque<Leadership> late, Consumer<List<LedPartition>> answer) {}
+
+    private final Local local;
+    private final Partitions partitions;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private long sentTicket;
+    private boolean inquiring;
+    private boolean askAgain;
+
+    Proofs(Local local, Partitions partitions) {
+        this.local = local;
+        this.partitions = partitions;
+    }
+
+    /** Leaves out the partitions that would have to wait. */
+    List<LedPartition> proveAtOnce(long tableId) {
+        return figures(tableId, local.now(), Long.MAX_VALUE);
+    }
+
+    void prove(long tableId, Consumer<List<LedPartition>> answer) {
+        long now = local.now();
+        Deque<Leadership> late = new ArrayDeque<>(leased(tableId, now));
+        late.removeIf(leadership -> leadership.coversVouched(now, Long.MAX_VALUE));
+        if (late.isEmpty() || waiting.size() >= MAX_WAITING) {
+            answer.accept(proveAtOnce(tableId));
+        } else {
+            waiting.add(new Waiting(tableId, now, sentTicket + 1, late, answer));
+        }
+    }
+
+    /** The follower's side. One that does not count may have forgotten what it vouched for. */
+    void onInquiry(String from, Message.Inquiry inquiry) {
+        List<Item> answers = new ArrayList<>();
+        for (Item item : inquiry.items()) {
+            Partition partition = partitions.find(item.partition());
+            if (partition != null && partition.fence() == item.epoch() && partition.counts()) {
+                answers.add(new Item(item.partition(), item.epoch(), new Item.Through(partition.vouchedNumber())));
+            }
+        }
+        local.send(from, new Message.Vouched(inquiry.ticket(), answers));
+    }
+
+    void onVouched(Message.Vouched vouched) {
+        inquiring &= vouched.ticket() != sentTicket;
+        for (Item item : vouched.items()) {
+            Partition partition = partitions.find(item.partition());
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null
+                    && leadership.epoch() == item.epoch()
+                    && item.body() instanceof Item.Through(long number)) {
+                leadership.onVouched(vouched.ticket(), number);
+            }
+        }
+    }
+
+    /** An inquiry or its answer may have been lost. */
+    void tick() {
+        inquiring = false;
+        askAgain = true;
+    }
+
+    boolean isIdle() {
+        return waiting.isEmpty();
+    }
+
+    void finishTurn() {
+        if (waiting.isEmpty()) {
+            return;
+        }
+        long now = local.now();
+        for (int left = waiting.size(); left > 0; left--) {
+            Waiting call = waiting.removeFirst();
+            if (isSettled(call, now)) {
+                call.answer().accept(figures(call.tableId(), call.sinceMillis(), call.ticket()));
+            } else {
+                waiting.addLast(call);
+            }
+        }
+        if (!waiting.isEmpty() && !inquiring && (askAgain || waiting.getLast().ticket() > sentTicket)) {
+            inquire();
+        }
+    }
+
+    void abandon() {
+        while (!waiting.isEmpty()) {
+            waiting.removeFirst().answer().accept(List.of());
+        }
+    }
+
+    private static boolean isSettled(Waiting call, long nowMillis) {
+        Deque<Leadership> late = call.late();
+        while (!late.isEmpty()
+                && (!late.getFirst().isServing() || late.getFirst().coversVouched(call.sinceMillis(), call.ticket()))) {
+            late.removeFirst();
+        }
+        return late.isEmpty() || nowMillis - call.sinceMillis() >= Timing.EXCHANGE_MILLIS;
+    }
+
+    private void inquire() {
+        inquiring = true;
+        askAgain = false;
+        sentTicket++;
+        Set<Leadership> late = new LinkedHashSet<>();
+        waiting.forEach(call -> late.addAll(call.late()));
+        Map<String, List<Item>> asks = new TreeMap<>();
+        for (Leadership leadership : late) {
+            Item item = new Item(leadership.partition.id(), leadership.epoch(), new Item.Through(0));
+            leadership.forEachFollower(nodeId ->
+                    asks.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(item));
+        }
+        asks.forEach((nodeId, items) -> local.send(nodeId, new Message.Inquiry(sentTicket, items)));
+    }
+
+    /** Only this thread changes the figures, so they are the same when the lease is checked as when they are copied. */
+    private List<LedPartition> figures(long tableId, long sinceMillis, long ticket) {
+        long now = local.now();
+        return leased(tableId, now).stream()
+                .filter(leadership -> leadership.coversVouched(sinceMillis, ticket))
+                .map(leadership -> leadership.figures(now))
+                .toList();
+    }
+
+    private List<Leadership> leased(long tableId, long now) {
+        Table table = partitions.table(tableId);
+        List<Leadership> leased = new ArrayList<>();
+        for (int number = 0; table != null && number < table.partitions.length; number++) {
+            Partition partition = table.partitions[number];
+            Leadership leadership = partition == null ? null : partition.leadership;
+            if (leadership != null && leadership.isServing() && leadership.leaseUntilMillis() > now) {
+                leased.add(leadership);
+            }
+        }
+        return leased;
+    }
+}
