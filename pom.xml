@@ -26,6 +26,7 @@
     <module>scan</module>
     <module>sql</module>
     <module>derived</module>
+    <module>reads</module>
     <module>query</module>
     <module>cuts</module>
     <module>sim</module>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-reads</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-derived</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -34,7 +34,8 @@ class DependencyRulesTest {
             Map.entry("scan", "core spi columns"),
             Map.entry("sql", "core spi columns scan"),
             Map.entry("derived", "core spi columns scan sql"),
-            Map.entry("query", "core spi columns scan sql derived"));
+            Map.entry("reads", "core spi columns scan sql"),
+            Map.entry("query", "core spi columns scan sql derived reads"));
 
     @Test
     void thePartsOfANodeMeetOnlyThroughTheContracts() {
@@ -62,7 +63,7 @@ class DependencyRulesTest {
                 .should()
                 .dependOnClassesThat()
                 .haveNameMatching(
-                        "io\\.tidewater\\.(control|log|objects|lake|columns|scan|sql|derived|query)\\.(?!.*Part(\\$.*)?$).*")
+                        "io\\.tidewater\\.(control|log|objects|lake|columns|scan|sql|derived|reads|query)\\.(?!.*Part(\\$.*)?$).*")
                 .check(CLASSES);
     }
 

@@ -1,6 +1,8 @@
 package io.tidewater.core;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One position for each partition of a table. Nobody changes the array once the cut is made.
@@ -27,6 +29,29 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
         for (int partition = 0; partition < positions.length; partition++) {
             if (positions[partition] < others[partition]) {
                 return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether the tokens are all of this table, and this cut {@linkplain Position#proves proves} that it has their rows. */
+    public boolean provesAll(List<Token> tokens) {
+        for (Token token : tokens) {
+            for (Token.Mark mark : token.marks()) {
+                if (mark.tableId() != tableId
+                        || mark.partition() >= positions.length
+                        || !Position.proves(positions[mark.partition()], mark.position())) {
+                    return false;
+                }
+            }
+            for (Cut cut : token.cuts()) {
+                if (cut.tableId != tableId
+                        || cut.positions.length != positions.length
+                        || !IntStream.range(0, positions.length)
+                                .allMatch(
+                                        partition -> Position.proves(positions[partition], cut.positions[partition]))) {
+                    return false;
+                }
             }
         }
         return true;

@@ -27,6 +27,14 @@ public final class Position {
         return position & 0xFFFF_FFFFL;
     }
 
+    /**
+     * Whether a position is known to have survived, given one that is replicated. Only one of the same epoch proves that: one
+     * of a later epoch is higher even if the row was lost.
+     */
+    public static boolean proves(long replicated, long position) {
+        return position == NONE || (replicated >= position && epoch(replicated) == epoch(position));
+    }
+
     public static String describe(long position) {
         return "%d (epoch %d, index %d)".formatted(position, epoch(position), index(position));
     }

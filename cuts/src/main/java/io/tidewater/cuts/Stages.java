@@ -142,7 +142,7 @@ public final class Stages implements Cuts {
 
     private static boolean hasRowsBeyond(Cut cut, long @Nullable [] positions) {
         return IntStream.range(0, cut.partitionCount())
-                .anyMatch(partition -> positions == null || positions.length != cut.partitionCount()
+                .anyMatch(partition -> (positions == null || positions.length != cut.partitionCount())
                         ? Position.index(cut.position(partition)) > 0
                         : cut.position(partition) > positions[partition]);
     }

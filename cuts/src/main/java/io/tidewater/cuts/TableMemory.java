@@ -19,15 +19,8 @@ final class TableMemory {
         replicated = new long[partitionCount];
     }
 
-    /**
-     * Whether a mark is known to have survived and been replicated, without asking its leader. Only a position of the
-     * same epoch proves that: one of a later epoch is higher even if the mark's row was lost.
-     */
+    /** Whether a mark is known to have survived and been replicated, without asking its leader. */
     static boolean proves(long @Nullable [] replicated, Token.Mark mark) {
-        if (replicated == null) {
-            return false;
-        }
-        long position = replicated[mark.partition()];
-        return position >= mark.position() && Position.epoch(position) == Position.epoch(mark.position());
+        return replicated != null && Position.proves(replicated[mark.partition()], mark.position());
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.log;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
+import io.tidewater.core.wire.Method;
 import io.tidewater.log.protocol.Envelope;
 import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.protocol.LogNode;
@@ -63,7 +64,7 @@ public final class LogPart implements AutoCloseable {
             BooleanSupplier storeKnownDown) {
         Path folder = context.directory().resolve("log");
         LogThread thread = new LogThread(
-                context.peers().logLoop(),
+                context.peers().loopOf(Method.Lane.LOG),
                 context.settings().get(LogSettings.MIN_LINGER_MICROS),
                 context.settings().get(LogSettings.LINGER_MICROS));
         FileDisk disk = new FileDisk(folder, thread);

@@ -99,8 +99,8 @@ public final class SocketPeers implements Peers, AutoCloseable {
     }
 
     @Override
-    public EventExecutor logLoop() {
-        return network.forLane(Method.Lane.LOG).loops().next();
+    public EventExecutor loopOf(Method.Lane lane) {
+        return network.forLane(lane).loops().next();
     }
 
     @Override

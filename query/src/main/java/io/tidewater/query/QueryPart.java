@@ -1,6 +1,8 @@
 package io.tidewater.query;
 
 import io.tidewater.derived.node.Neighbours;
+import io.tidewater.reads.MirroredReads;
+import io.tidewater.reads.mirror.Sources;
 import io.tidewater.scan.Scans;
 import io.tidewater.scan.coordinator.RepeatedRollups;
 import io.tidewater.scan.coordinator.ScanService;
@@ -10,12 +12,14 @@ import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.sql.RowWriter;
+import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.stage.Cuts;
@@ -36,8 +40,10 @@ public final class QueryPart implements AutoCloseable {
     private final ScanService scans;
     private final DerivedPart derived;
     private final Coordinator coordinator;
+    private final MirroredReads mirrored;
 
-    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator) {
+    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator, MirroredReads mirrored) {
+        this.mirrored = mirrored;
         this.scans = scans;
         this.derived = derived;
         this.coordinator = coordinator;
@@ -48,6 +54,7 @@ public final class QueryPart implements AutoCloseable {
             NodeContext node,
             EnginePart enginePart,
             Cluster cluster,
+            PartitionLogs logs,
             HotTier hotTier,
             Catalog catalog,
             ObjectStore store,
@@ -59,15 +66,25 @@ public final class QueryPart implements AutoCloseable {
         Catalog forScans = catalog;
         Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
-        DerivedPart derived = DerivedPart.start(
-                new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), new ViewCompiler(engine));
+        ViewCompiler views = new ViewCompiler(engine);
+        DerivedPart derived =
+                DerivedPart.start(new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), views);
         Scans remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
-        return new QueryPart(scans, derived, new Coordinator(node, engine, cluster, readers, writer, systemTables));
+        Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
+        return new QueryPart(
+                scans,
+                derived,
+                coordinator,
+                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator));
     }
 
     public SqlService sql() {
         return coordinator;
+    }
+
+    public ShortReads shortReads() {
+        return mirrored;
     }
 
     public DerivedStages derivedStages() {
@@ -76,6 +93,7 @@ public final class QueryPart implements AutoCloseable {
 
     @Override
     public void close() {
+        mirrored.close();
         coordinator.close();
         derived.close();
         scans.close();

@@ -148,6 +148,7 @@ public final class Node implements AutoCloseable {
                 context,
                 engine,
                 cluster,
+                log.logs(),
                 interposer.hotTierForQueries(log.hotTier()),
                 interposer.catalogForQueries(lake.catalog()),
                 store,
@@ -187,7 +188,8 @@ public final class Node implements AutoCloseable {
         WriteGateway writes = new WriteGateway(context, cluster, fairLogs, lake.catalog(), router, stages);
         laterWrites.complete(writes);
 
-        Services services = new Services(cluster, tables, writes, stages, query.sql(), own(new Workers(own.cores())));
+        Services services = new Services(
+                cluster, tables, writes, stages, query.sql(), query.shortReads(), own(new Workers(own.cores())));
         new NativeEndpoints(services, reports, dispatcher);
         new WriteEndpoints(services, routes);
         new SqlEndpoint(services, routes);

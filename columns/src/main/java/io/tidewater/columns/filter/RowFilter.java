@@ -13,6 +13,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -108,6 +109,15 @@ public final class RowFilter {
             }
         }
         return true;
+    }
+
+    /** The distinct values that a filter names, in order: whole numbers as they are, and others by {@link Values#hashOf}. */
+    public static long[] wordsOf(Column column, ColumnFilter filter) {
+        Condition condition = Condition.of(column, filter);
+        long[] words = condition == null ? new long[0] : condition.hashes();
+        return words.length < 2
+                ? words
+                : Arrays.stream(words).sorted().distinct().toArray();
     }
 
     long[] hashesOf(int fieldId) {

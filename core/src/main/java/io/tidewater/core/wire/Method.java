@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One kind of request. IDs are fixed for good and come in blocks: clients 1 to 99, controller 100, log 200, lake 300,
- * scans 400, SQL 500, views and search 600, watermarks and forwarding 700.
+ * scans 400, SQL 500, views and search 600, watermarks and forwarding 700, mirrors 800.
  */
 public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Codec<R> response) {
     /** Methods from this ID on are for nodes alone. */
@@ -18,6 +18,8 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
         LOG("log"),
         /** The log's pings. */
         PING("log"),
+        /** Short reads. Mirrors work on this thread too. */
+        READS("reads"),
         /** The controller's heartbeats and Raft, whose silence starts failovers. */
         CONTROLLER("heartbeats");
 

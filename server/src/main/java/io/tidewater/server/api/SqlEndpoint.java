@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
@@ -54,7 +55,7 @@ public final class SqlEndpoint {
                             deadline.remainingMillis(),
                             arguments.tokens("since"),
                             arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
-                    try (QueryResult result = services.sql().execute(request, exchange.access())) {
+                    try (QueryResult result = services.execute(request, exchange.access(), new CompletableFuture<>())) {
                         exchange.whenAbandoned().thenRun(result::close);
                         answer(exchange, result, format);
                     } catch (IOException e) {

@@ -6,6 +6,8 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteRequest;
@@ -39,11 +41,7 @@ public final class NativeEndpoints {
                 (request, caller) -> services.tables()
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
                         .thenCompose(table -> services.writes().status(table.definition(), request, caller.access())));
-        serve(
-                ClientProtocol.QUERY,
-                (request, caller) -> services.workers()
-                        .query(() -> cursors.first(
-                                services.sql().execute(request.mapParams(TextValues::asParameter), caller.access()))));
+        serve(ClientProtocol.QUERY, this::query);
         serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
         serve(
                 ClientProtocol.WAIT,
@@ -74,6 +72,16 @@ public final class NativeEndpoints {
             }
             return handler.handle(request, caller);
         });
+    }
+
+    private CompletableFuture<QueryPage> query(QueryRequest request, SocketPeers.Caller caller) {
+        return services.shortReads()
+                .answer(request, caller.access())
+                .thenCompose(page -> page.isPresent()
+                        ? CompletableFuture.completedFuture(page.get())
+                        : services.workers()
+                                .query(() -> cursors.first(services.sql()
+                                        .execute(request.mapParams(TextValues::asParameter), caller.access()))));
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

@@ -1,11 +1,33 @@
 package io.tidewater.server.service;
 
+import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.Tables;
 import io.tidewater.server.write.WriteGateway;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.PageResult;
+import io.tidewater.spi.sql.QueryResult;
+import io.tidewater.spi.sql.ShortReads;
 import io.tidewater.spi.sql.SqlService;
+import java.util.concurrent.CompletableFuture;
 
 /** The services behind a node's interfaces. */
 public record Services(
-        Cluster cluster, Tables tables, WriteGateway writes, Stages stages, SqlService sql, Workers workers) {}
+        Cluster cluster,
+        Tables tables,
+        WriteGateway writes,
+        Stages stages,
+        SqlService sql,
+        ShortReads shortReads,
+        Workers workers) {
+    /** Runs a statement by the quickest path. It blocks. */
+    public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
+        access.requireValid();
+        return shortReads
+                .answer(request, access)
+                .join()
+                .<QueryResult>map(PageResult::new)
+                .orElseGet(() -> sql.execute(request, access, cancel));
+    }
+}

@@ -1,8 +1,10 @@
 package io.tidewater.spi.lake;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,17 @@ public interface Catalog {
 
     /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
     long @Nullable [] knownBoundary(long tableId);
+
+    /** The retention floors of the newest version that this node knows, or null if it knows none yet. */
+    default @Nullable Floors knownFloors(long tableId) {
+        CompletableFuture<Floors> floors = pin(tableId, Deadline.afterMillis(1_000))
+                .thenApply(version -> {
+                    try (version) {
+                        return version.floors();
+                    }
+                });
+        return floors.state() == Future.State.SUCCESS ? floors.resultNow() : null;
+    }
 
     /** Hears a table's ID when this node learns a newer version. It must not block. */
     void onVersion(LongConsumer listener);

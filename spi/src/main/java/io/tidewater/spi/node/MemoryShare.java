@@ -20,6 +20,7 @@ public enum MemoryShare {
     FILE_FOOTERS(64, Place.HEAP),
     SORTED_SLICE(32, Place.HEAP),
     HOT_KEYS(32, Place.HEAP),
+    MIRRORS(16, Place.HEAP),
     HELD_BACK_ROWS(32, Place.HEAP),
     SPOOLS(32, Place.HEAP),
     KEPT_ROLLUPS(256, Place.HEAP),

@@ -15,8 +15,8 @@ public interface Peers extends Calls {
     /** For putting one question to many nodes. */
     Fanout fanout();
 
-    /** The thread that runs the handlers of the log's lanes. What it sends on them goes straight to the socket. */
-    EventExecutor logLoop();
+    /** The thread that runs the handlers of a lane that has its own. What it sends on that lane goes straight to the socket. */
+    EventExecutor loopOf(Method.Lane lane);
 
     /** Records a node's native {@code host:port}. The controller's client calls this for voters and members. */
     void locate(String nodeId, String address);

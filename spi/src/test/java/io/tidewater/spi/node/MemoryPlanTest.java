@@ -17,15 +17,15 @@ class MemoryPlanTest {
         MemoryPlan plan = plan(mebibytes, "0");
 
         plan.checkFits(mebibytes * MIB / 8 * 3);
-        assertThat(plan.sqlBytes() == mebibytes * MIB / 4).isEqualTo(mebibytes >= 1280);
+        assertThat(plan.sqlBytes() == mebibytes * MIB / 4).isEqualTo(mebibytes > 4096);
     }
 
     @Test
     void aRefusalNamesASettingThatFits() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> plan(4096, "2GiB").checkFits(1536 * MIB))
-                .withMessageEndingWith("lower query.memory_bytes to 1191MiB");
-        plan(4096, "1191MiB").checkFits(1536 * MIB);
+                .withMessageEndingWith("lower query.memory_bytes to 1020MiB");
+        plan(4096, "1020MiB").checkFits(1536 * MIB);
     }
 
     @Test

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** The rows {@code rows[0..count)} of some columns, in that order. A step may reorder or overwrite {@code rows}. */
-record Frame(List<Values> columns, int[] rows, int count) implements Columns<RuntimeException> {
+public record Frame(List<Values> columns, int[] rows, int count) implements Columns<RuntimeException> {
     /** Batches match the types by order. */
     static Frame of(List<ColumnType> types, List<ColumnBatch> batches) {
         int count = batches.stream().mapToInt(ColumnBatch::rowCount).sum();
@@ -28,6 +28,11 @@ record Frame(List<Values> columns, int[] rows, int count) implements Columns<Run
             }
             columns.add(values);
         }
+        return of(columns, count);
+    }
+
+    /** All rows of the columns, in order. */
+    public static Frame of(List<Values> columns, int count) {
         int[] rows = new int[count];
         Arrays.setAll(rows, row -> row);
         return new Frame(columns, rows, count);
@@ -64,7 +69,7 @@ record Frame(List<Values> columns, int[] rows, int count) implements Columns<Run
     }
 
     /** Field IDs count from 0, as in the engine's results. */
-    ColumnBatch toBatch() {
+    public ColumnBatch toBatch() {
         BatchBuilder batch = new BatchBuilder(IntStream.range(0, columns.size())
                 .mapToObj(index -> new Column(index, "", columns.get(index).type, true))
                 .toList());

@@ -15,11 +15,11 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a GROUP BY on a frame. */
-final class Grouping {
+public final class Grouping {
     private Grouping() {}
 
     /** Null if a sum may be too large for its type, which DuckDB must then judge. */
-    static @Nullable Frame run(Step.Group step, Frame input) {
+    public static @Nullable Frame run(Step.Group step, Frame input) {
         List<Values> columns = new ArrayList<>(input.columns());
         List<Rollup.Key> keys = new ArrayList<>();
         for (Column key : step.keys()) {

@@ -58,13 +58,13 @@ public final class Steps {
         return needAllRows;
     }
 
-    boolean wantMore() {
+    /** False once its limit is reached. */
+    public boolean wantMore() {
         return rowsWanted > 0;
     }
 
     /** Null if DuckDB must run the statement after all. That happens only if the steps need all rows. */
-    @Nullable
-    Frame apply(Frame input) {
+    public @Nullable Frame apply(Frame input) {
         Frame frame = input;
         for (Function<Frame, @Nullable Frame> action : actions) {
             frame = action.apply(frame);

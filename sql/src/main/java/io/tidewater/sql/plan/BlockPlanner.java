@@ -26,9 +26,11 @@ final class BlockPlanner {
      * What all blocks of a statement share.
      *
      * @param smallTables the IDs of those that may be broadcast
+     * @param pushesWork whether aggregates and limits may run where the rows are
      * @param reads is added to
      */
-    record Context(Map<String, Source> sources, Set<Long> smallTables, Binder binder, List<Read> reads) {}
+    record Context(
+            Map<String, Source> sources, Set<Long> smallTables, boolean pushesWork, Binder binder, List<Read> reads) {}
 
     /** More than any table has, and few enough for DuckDB to take as a LIMIT. */
     private static final long ALL_ROWS = 1L << 61;
@@ -61,7 +63,7 @@ final class BlockPlanner {
 
     private Query plan() {
         try {
-            if (scope.isComplete() && select.sample().isEmpty()) {
+            if (context.pushesWork() && scope.isComplete() && select.sample().isEmpty()) {
                 return Aggregation.groups(block, select) ? pushAggregation() : pushLimit();
             }
         } catch (NotPushable _) {

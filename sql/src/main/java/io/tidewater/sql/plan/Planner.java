@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -30,7 +31,11 @@ public final class Planner {
 
     /** All that a plan depends on. The statement compares by identity. */
     private record Shape(
-            ParsedSelect statement, Map<Integer, Expr> literals, Map<String, Source> sources, Set<Long> smallTables) {}
+            ParsedSelect statement,
+            Map<Integer, Expr> literals,
+            Map<String, Source> sources,
+            Set<Long> smallTables,
+            boolean pushesWork) {}
 
     private record Use(ParsedSelect statement, Map<String, Source> sources, int index) {}
 
@@ -68,10 +73,18 @@ public final class Planner {
             Deadline deadline) {
         Map<Integer, Expr> literals = statement.shapingParameters().stream()
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
-        Shape shape = new Shape(statement, literals, sources, smallTables);
+        Shape shape = new Shape(statement, literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
                 ? Caches.getOrCompute(plans, shape, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
+    }
+
+    /** A plan that leaves aggregates and limits to the coordinator. Empty if it would hold for these values alone. */
+    public Optional<Plan> planPlainly(
+            ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
+        return statement.shapingParameters().isEmpty()
+                ? Optional.of(plan(new Shape(statement, Map.of(), sources, Set.of(), false), arguments, deadline))
+                : Optional.empty();
     }
 
     /** See {@link TextParameters#settle}. */
@@ -132,7 +145,7 @@ public final class Planner {
         // The statement is bound as it was written, so its errors and its types are DuckDB's own.
         List<ResultColumn> columns = binder.describe(query).columns();
         BlockPlanner.Context context =
-                new BlockPlanner.Context(sources, shape.smallTables(), binder, new ArrayList<>());
+                new BlockPlanner.Context(sources, shape.smallTables(), shape.pushesWork(), binder, new ArrayList<>());
         Query planned = InnerFilters.apply(query, sources)
                 .rewriteExpressions(Planner::narrowExists)
                 .rewrite(block -> BlockPlanner.plan(block, context));

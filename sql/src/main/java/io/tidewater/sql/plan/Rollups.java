@@ -25,6 +25,10 @@ public final class Rollups {
     private Rollups() {}
 
     static Optional<Rollup> of(Partials partials, Function<Expr.Name, Optional<Column>> columns) {
+        return ofAnyTypes(partials, columns).filter(Rollup::isSupported);
+    }
+
+    static Optional<Rollup> ofAnyTypes(Partials partials, Function<Expr.Name, Optional<Column>> columns) {
         List<Expr> slots = partials.overRows();
         List<Rollup.Key> keys = slots.stream()
                 .limit(partials.keyCount())
@@ -34,8 +38,7 @@ public final class Rollups {
                 .skip(partials.keyCount())
                 .flatMap(slot -> measure(slot, columns).stream())
                 .toList();
-        return Optional.of(new Rollup(keys, measures))
-                .filter(rollup -> keys.size() + measures.size() == slots.size() && rollup.isSupported());
+        return Optional.of(new Rollup(keys, measures)).filter(_ -> keys.size() + measures.size() == slots.size());
     }
 
     private static Optional<Rollup.Key> key(Expr expr, Function<Expr.Name, Optional<Column>> columns) {

@@ -28,7 +28,14 @@ public sealed interface Step {
     record Filter(List<Conditions.Condition> conditions) implements Step {}
 
     /** Gives the keys and then the measures. */
-    record Group(List<Column> keys, List<Rollup.Measure> measures) implements Step {}
+    record Group(List<Column> keys, List<Rollup.Measure> measures) implements Step {
+        /** Floating-point zeros of either sign are one group, and so are all NaNs, which it would not know. */
+        static boolean takesKey(ColumnType type) {
+            return type.kind() != ColumnType.Kind.REAL
+                    && type.kind() != ColumnType.Kind.DOUBLE
+                    && type.kind() != ColumnType.Kind.BLOB;
+        }
+    }
 
     record Sort(List<SortKey> keys) implements Step {}
 

@@ -164,10 +164,7 @@ final class StepPlanner {
             OptionalInt ordinal = Exprs.ordinal(key, items.size());
             keys.add(rows.require(
                     ordinal.isPresent() ? items.get(ordinal.getAsInt()).value() : key));
-            // Zeros of either sign are one group, and so are all NaNs.
-            ColumnType.Kind kind = keys.getLast().type().kind();
-            NotPushable.unless(
-                    kind != ColumnType.Kind.REAL && kind != ColumnType.Kind.DOUBLE && kind != ColumnType.Kind.BLOB);
+            NotPushable.unless(Step.Group.takesKey(keys.getLast().type()));
         }
         List<Rollup.Measure> measures = new ArrayList<>();
         Function<Expr, Column> grouped = expr -> {

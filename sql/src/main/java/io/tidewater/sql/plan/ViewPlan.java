@@ -1,5 +1,7 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.sql.tree.Expr;
@@ -77,6 +79,22 @@ public final class ViewPlan {
         return Conditions.truncated(aggregation.partials().keyOverRows(key))
                 .flatMap(this::column)
                 .filter(column -> column.type().equals(partialColumns.get(key).type()));
+    }
+
+    /** What makes its partial rows, if a {@link Step.Group} can do that once each key has been rounded. */
+    public Optional<Rollup> rollup() {
+        return Rollups.ofAnyTypes(aggregation.partials(), this::column)
+                .filter(rollup -> where == null
+                        && rollup.keys().stream()
+                                .allMatch(
+                                        key -> Step.Group.takesKey(key.column().type()))
+                        && rollup.measures().stream().allMatch(SortedRollup::supports)
+                        && rollup.resultColumns().stream()
+                                .map(Column::type)
+                                .toList()
+                                .equals(partialColumns.stream()
+                                        .map(Column::type)
+                                        .toList()));
     }
 
     Query finish(String input) {

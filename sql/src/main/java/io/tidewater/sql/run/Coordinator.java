@@ -19,6 +19,8 @@ import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.RowWriter;
 import io.tidewater.spi.sql.SqlService;
 import io.tidewater.spi.sql.SystemTable;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.CommandParser;
@@ -26,9 +28,11 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs each kind of statement, with this node as its coordinator. */
 public final class Coordinator implements SqlService, AutoCloseable {
@@ -123,6 +127,22 @@ public final class Coordinator implements SqlService, AutoCloseable {
         } catch (RuntimeException | StackOverflowError e) {
             throw toError(e, sql);
         }
+    }
+
+    /** Empty for all but a valid SELECT of one table or view. It blocks, and checks nobody's rights. */
+    public Optional<PlainSelect> planPlainly(String sql, List<@Nullable Object> params, Deadline deadline) {
+        try {
+            return parse(sql) instanceof Command.Select(int start)
+                    ? selects.planPlainly(selects.parse(sql, start, deadline), params, deadline)
+                    : Optional.empty();
+        } catch (TidewaterException | StackOverflowError _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Counts a statement that was answered without {@link #execute}. */
+    public void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
+        log.noteAnswered(sql, access, table, beganNanos, rows);
     }
 
     @Override

@@ -141,9 +141,7 @@ final class Inputs {
 
     /** Filters that pass just the rows that meet the conditions, if there are such. */
     Optional<List<ColumnFilter>> exactFilters(List<Conditions.Condition> conditions) {
-        return Optional.of(pruning.filters(conditions))
-                .filter(Pruning.Result::exact)
-                .map(Pruning.Result::filters);
+        return pruning.exactFilters(conditions);
     }
 
     private Read.@Nullable Scan largest(List<Read> reads) {

@@ -24,23 +24,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a plan's conditions their values for one statement. A condition whose value is in any doubt is left out. */
-final class Pruning {
+public final class Pruning {
     /** A longer list is worked out only if Java can do so alone. */
     private static final int MAX_ENGINE_VALUES = 500;
 
     /** If {@code exact}, the filters pass just the rows that meet the conditions. */
     record Result(List<ColumnFilter> filters, boolean exact) {}
 
-    private final Engine engine;
+    private final @Nullable Engine engine;
     private final Arguments arguments;
     private final Deadline deadline;
 
-    Pruning(Engine engine, Arguments arguments, Deadline deadline) {
+    Pruning(@Nullable Engine engine, Arguments arguments, Deadline deadline) {
         this.engine = engine;
         this.arguments = arguments;
         this.deadline = deadline;
+    }
+
+    /** One that never asks DuckDB, and so never blocks. */
+    public static Pruning inJava(Arguments arguments) {
+        return new Pruning(null, arguments, Deadline.afterMillis(0));
+    }
+
+    /** Filters that pass just the rows that meet the conditions, if there are such. */
+    public Optional<List<ColumnFilter>> exactFilters(List<Condition> conditions) {
+        Result result = filters(conditions);
+        return result.exact() ? Optional.of(result.filters()) : Optional.empty();
     }
 
     Result filters(List<Condition> conditions) {
@@ -78,7 +90,7 @@ final class Pruning {
     }
 
     /** What filters on a view's keys say about its table's rows. */
-    static List<ColumnFilter> rowFilters(ViewPlan view, List<ColumnFilter> keyFilters) {
+    public static List<ColumnFilter> rowFilters(ViewPlan view, List<ColumnFilter> keyFilters) {
         List<ColumnFilter> filters = new ArrayList<>();
         for (ColumnFilter filter : keyFilters) {
             int key = filter.fieldId() - Column.FIRST_USER_FIELD_ID;
@@ -104,7 +116,7 @@ final class Pruning {
 
     /** A lone string is read as the column's type. One among several values takes the type that they all share. */
     private Optional<List<Object>> inEngine(Condition condition) {
-        if (condition.values().size() > MAX_ENGINE_VALUES) {
+        if (engine == null || condition.values().size() > MAX_ENGINE_VALUES) {
             return Optional.empty();
         }
         ColumnType type = condition.column().type();

@@ -2,6 +2,7 @@ package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** This node's running and recent statements, which every node can list and cancel. Any thread may call. */
 final class QueryLog implements AutoCloseable {
     private static final int RECENT_QUERIES = 200;
+    private static final long LISTING_GAP_NANOS = 20_000_000;
     private static final int MAX_SQL_CHARS = 1_000;
     private static final long PEER_TIMEOUT_MILLIS = 2_000;
 
@@ -58,6 +60,7 @@ final class QueryLog implements AutoCloseable {
     private final AtomicLong lastNumber = new AtomicLong();
     private final LongAdder statements;
     private final LongAdder failures;
+    private volatile long listedNanos = System.nanoTime();
 
     /** Ending a statement waits for DuckDB to let go of its inputs, so no network thread may do it. */
     private final Threads reaper = Threads.platform("query-reaper", 1);
@@ -72,9 +75,28 @@ final class QueryLog implements AutoCloseable {
         node.background().repeat("Ending abandoned statements", reaper, 1_000, this::endAbandoned);
     }
 
-    RunningQuery begin(QueryRequest request, Access access) {
-        String id = "%s:%s-%d"
+    /** Such statements can come a hundred thousand times a second, so only some are listed. */
+    void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
+        statements.increment();
+        if (beganNanos - listedNanos >= LISTING_GAP_NANOS) {
+            listedNanos = beganNanos;
+            QueryRequest request = new QueryRequest(sql, List.of(), List.of(), List.of(), false, Level.REPLICATED, 0);
+            RunningQuery query = new RunningQuery(
+                    nextId(), request, access, Instant.now().minusNanos(System.nanoTime() - beganNanos), beganNanos);
+            query.addTables(List.of(table));
+            query.addRows(rows);
+            query.end(null);
+            ended(query);
+        }
+    }
+
+    private String nextId() {
+        return "%s:%s-%d"
                 .formatted(node.nodeId(), Long.toHexString(node.runId() & 0xFFFF), lastNumber.incrementAndGet());
+    }
+
+    RunningQuery begin(QueryRequest request, Access access) {
+        String id = nextId();
         RunningQuery query = new RunningQuery(id, request, access, Instant.now());
         statements.increment();
         running.put(id, query);

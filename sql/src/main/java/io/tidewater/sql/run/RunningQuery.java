@@ -33,7 +33,7 @@ final class RunningQuery {
     private final Access access;
     private final Deadline deadline;
     private final Instant startedAt;
-    private final long startedNanos = System.nanoTime();
+    private final long startedNanos;
     private final AtomicLong rows = new AtomicLong();
     private final Deque<Runnable> releases = new ArrayDeque<>();
 
@@ -42,6 +42,11 @@ final class RunningQuery {
     private volatile @Nullable TidewaterException failure;
 
     RunningQuery(String id, QueryRequest request, Access access, Instant startedAt) {
+        this(id, request, access, startedAt, System.nanoTime());
+    }
+
+    RunningQuery(String id, QueryRequest request, Access access, Instant startedAt, long startedNanos) {
+        this.startedNanos = startedNanos;
         this.id = id;
         this.request = request;
         this.access = access;

@@ -14,6 +14,7 @@ import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
@@ -22,6 +23,7 @@ import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command.ObjectKind;
 import io.tidewater.sql.statement.CommandParser;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a parsed SELECT through names, cuts, planning and admission, to a stream of rows. Any thread may call. */
 final class Selects {
@@ -162,6 +165,22 @@ final class Selects {
     /** For a SELECT whose columns are converted before anyone sees them. */
     Planned planSource(ParsedSelect statement, RunningQuery query) {
         return new Planned(statement, query, false);
+    }
+
+    /** Under the current schema, and for any caller. */
+    Optional<PlainSelect> planPlainly(ParsedSelect statement, List<@Nullable Object> params, Deadline deadline) {
+        Map<String, Entry> entries = lookUp(statement, Access.ALL, deadline);
+        if (entries.size() != 1 || statement.references().size() != 1) {
+            return Optional.empty();
+        }
+        TableDefinition table = entries.values().iterator().next().table();
+        Arguments arguments = new Arguments(params, statement.parameterCount(), Instant.now());
+        return planner.planPlainly(
+                        statement,
+                        sources(statement, entries, _ -> table.schema().version(), deadline),
+                        arguments,
+                        deadline)
+                .map(plan -> new PlainSelect(table, plan, statement.parameterCount()));
     }
 
     /** Under the tables' current schemas. */

@@ -203,7 +203,7 @@ final class Backend {
             List<Token> at,
             Deadline deadline,
             CompletableFuture<Void> cancel) {
-        QueryResult result = services.sql().execute(request(sql, parameters, at, deadline), session.access(), cancel);
+        QueryResult result = services.execute(request(sql, parameters, at, deadline), session.access(), cancel);
         QueryPage.Head head = result.head();
         lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
         return result;

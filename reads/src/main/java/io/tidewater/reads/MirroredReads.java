@@ -1,0 +1,163 @@
+package io.tidewater.reads;
+
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.reads.mirror.Found;
+import io.tidewater.reads.mirror.MirrorService;
+import io.tidewater.reads.mirror.Sources;
+import io.tidewater.reads.rows.KeyRows;
+import io.tidewater.reads.statement.Literals;
+import io.tidewater.reads.statement.Shape;
+import io.tidewater.reads.statement.Shapes;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.ShortReads;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.run.Coordinator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Answers lookups and reads of views from mirrors. Whatever is unusual, every error included, is left to the general path. */
+public final class MirroredReads implements ShortReads, AutoCloseable {
+    private static final int MAX_SQL_CHARS = 16 << 10;
+
+    /** More rows than this are finished on another thread, since all mirrors share one. */
+    private static final int INLINE_BYTES = 32 << 10;
+
+    private static final CompletableFuture<Optional<QueryPage>> DECLINED =
+            CompletableFuture.completedFuture(Optional.empty());
+
+    private final Cluster cluster;
+    private final Coordinator coordinator;
+    private final Threads planners = Threads.platform("short-plan", 1);
+    private final Threads finishers;
+    private final Shapes shapes;
+    private final MirrorService mirrors;
+    private final LongAdder answered;
+    private final LongAdder declined;
+
+    public MirroredReads(Sources sources, Coordinator coordinator) {
+        this.cluster = sources.cluster();
+        this.coordinator = coordinator;
+        this.finishers = Threads.platform("short-finish", sources.node().cores());
+        this.shapes = new Shapes(cluster, coordinator::planPlainly, planners);
+        this.mirrors = new MirrorService(sources);
+        Metrics metrics = sources.node().metrics();
+        answered = metrics.counter("short_reads_total", "Statements that were answered from a mirror");
+        declined = metrics.counter(
+                "short_reads_declined_total", "Statements of a mirror's shape that took the general path");
+    }
+
+    @Override
+    public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
+        if (!request.at().isEmpty()
+                || !request.since().isEmpty()
+                || request.follow() != null
+                || request.staleOk()
+                || !isShortSelect(request.sql())) {
+            return DECLINED;
+        }
+        List<@Nullable Object> params = request.params();
+        Shape shape = shapes.find(request.sql());
+        if (shape == null) {
+            Literals statement = Literals.extract(request.sql(), params);
+            params = statement.params();
+            shape = shapes.find(statement.sql());
+            if (shape == null) {
+                shapes.consider(statement);
+                return DECLINED;
+            }
+        }
+        Shape.Bound bound = access.allows(Access.Right.READ, shape.table()) ? bind(shape, params) : null;
+        if (bound == null) {
+            return DECLINED;
+        }
+        Read read = new Read(request, access, shape.table(), bound);
+        mirrors.find(bound.wanted(), request.timeoutMillis(), read);
+        return read.answer;
+    }
+
+    @Override
+    public void close() {
+        planners.close();
+        finishers.close();
+        mirrors.close();
+    }
+
+    private static Shape.@Nullable Bound bind(Shape shape, List<@Nullable Object> params) {
+        try {
+            return shape.bind(params);
+        } catch (TidewaterException _) {
+            return null;
+        }
+    }
+
+    private static boolean isShortSelect(String sql) {
+        return sql.length() <= MAX_SQL_CHARS && sql.stripLeading().regionMatches(true, 0, "select", 0, 6);
+    }
+
+    private final class Read implements Found.Listener {
+        final CompletableFuture<Optional<QueryPage>> answer = new CompletableFuture<>();
+        private final QueryRequest request;
+        private final Access access;
+        private final TableDefinition table;
+        private final Shape.Bound bound;
+        private final long beganNanos = System.nanoTime();
+
+        Read(QueryRequest request, Access access, TableDefinition table, Shape.Bound bound) {
+            this.request = request;
+            this.access = access;
+            this.table = table;
+            this.bound = bound;
+        }
+
+        @Override
+        public void accept(@Nullable Found found) {
+            if (found == null || !found.cut().cuts().getFirst().provesAll(request.after())) {
+                decline();
+                return;
+            }
+            int bytes = 0;
+            for (KeyRows rows : found.rows()) {
+                bytes += rows.sizeBytes();
+            }
+            if (bytes <= INLINE_BYTES) {
+                finish(found);
+            } else {
+                finishers.execute(() -> finish(found));
+            }
+        }
+
+        private void finish(Found found) {
+            try {
+                QueryPage page = bound.finish(found);
+                if (page == null) {
+                    mirrors.missed(bound.wanted().topic(), bound.since());
+                    decline();
+                    return;
+                }
+                answered.increment();
+                coordinator.noteAnswered(
+                        request.sql(),
+                        access,
+                        table,
+                        beganNanos,
+                        page.batches().isEmpty() ? 0 : page.batches().getFirst().rowCount());
+                answer.complete(Optional.of(page));
+            } catch (RuntimeException e) {
+                answer.completeExceptionally(e);
+            }
+        }
+
+        private void decline() {
+            declined.increment();
+            answer.complete(Optional.empty());
+        }
+    }
+}

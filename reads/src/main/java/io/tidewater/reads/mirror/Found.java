@@ -1,0 +1,18 @@
+package io.tidewater.reads.mirror;
+
+import io.tidewater.core.Token;
+import io.tidewater.reads.rows.KeyRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a mirror had for some keys at a cut that is newer than the question. There may be earlier rows too.
+ *
+ * @param since it has all their rows from this time on
+ */
+public record Found(Token cut, long since, List<KeyRows> rows) {
+    /** Hears the rows, or null if the general path must read them. It runs on the mirrors' thread, and must be quick. */
+    public interface Listener {
+        void accept(@Nullable Found found);
+    }
+}

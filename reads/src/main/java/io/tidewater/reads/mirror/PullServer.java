@@ -1,0 +1,122 @@
+package io.tidewater.reads.mirror;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.reads.rows.Extractor;
+import io.tidewater.reads.rows.Subject;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.HotRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Gives mirrors the new rows of the partitions that this node leads, or follows for a leader that is late. */
+final class PullServer {
+    /** Reading this much holds up the thread's other work for a millisecond or two. */
+    private static final long STEP_BYTES = 2 << 20;
+
+    private static final long SURVIVAL_MILLIS = 1_000;
+    private static final byte[] NO_ENTRIES = new byte[0];
+
+    private final Sources sources;
+    private final EventExecutor loop;
+
+    // Owned by the loop.
+    private final Cache<Topic, Extractor> extractors = Caches.ofCount(64);
+    private final Bytes entries = new Bytes();
+
+    PullServer(Sources sources, EventExecutor loop) {
+        this.sources = sources;
+        this.loop = loop;
+    }
+
+    /** A failure that is not transient means that the mirror cannot go on. */
+    CompletableFuture<Rounds.Answer> pull(MirrorProtocol.Pull pull, MirrorProtocol.Part part) {
+        long tableId = pull.topic().subject.tableId();
+        CompletableFuture<long[]> proof = part.leader().equals(sources.node().nodeId())
+                ? sources.logs().provePositions(tableId)
+                : CompletableFuture.completedFuture(new long[0]);
+        return onLoop(proof).thenCompose(proved -> {
+            requireSameTable(pull);
+            List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
+            long[] through = new long[part.partitions().length];
+            for (int index = 0; index < through.length; index++) {
+                int partition = part.partitions()[index];
+                long after = part.after()[index];
+                long position = partition < proved.length ? proved[partition] : Rounds.NOT_GIVEN;
+                // An operator's recovery can lose replicated rows, and only the leader knows where an epoch ended.
+                if (position != Rounds.NOT_GIVEN
+                        && after != Position.NONE
+                        && Position.epoch(after) != Position.epoch(position)) {
+                    if (part.leader().equals(sources.node().nodeId()) && after < position) {
+                        ofEarlierEpochs.add(new Token.Mark(tableId, partition, after));
+                    } else {
+                        position = Rounds.NOT_GIVEN;
+                    }
+                }
+                through[index] = position == Rounds.NOT_GIVEN ? position : Math.max(position, after);
+            }
+            return onLoop(sources.logs()
+                            .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS)))
+                    .thenApply(_ -> read(pull, part, through));
+        });
+    }
+
+    /** It is asked after the positions are known, so no row up to them has a later schema. */
+    private void requireSameTable(MirrorProtocol.Pull pull) {
+        ClusterState state = sources.cluster().state();
+        Subject subject = pull.topic().subject;
+        TablePlacement table = state.tables().get(subject.tableId());
+        if (state.incarnation() != pull.incarnation() || table == null) {
+            throw new TidewaterException(ErrorCode.NOT_LEADER, "This node does not know the table");
+        }
+        if (table.definition().schema().version() > subject.schemaVersion()) {
+            throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
+        }
+    }
+
+    private Rounds.Answer read(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
+        PositionRanges.Builder ranges = new PositionRanges.Builder();
+        for (int index = 0; index < through.length; index++) {
+            ranges.add(part.partitions()[index], part.after()[index], through[index]);
+        }
+        PositionRanges wanted = ranges.build();
+        if (wanted.isEmpty()) {
+            return new Rounds.Answer(through, true, NO_ENTRIES);
+        }
+        try (HotRows rows = sources.hotTier().pin(pull.topic().subject.tableId(), wanted, STEP_BYTES)) {
+            PositionRanges covered = rows.covered();
+            int range = 0;
+            for (int index = 0; index < through.length; index++) {
+                boolean isCovered = range < covered.size()
+                        && covered.partition(range) == part.partitions()[index]
+                        && covered.after(range) == part.after()[index];
+                through[index] = isCovered ? covered.through(range++) : Math.min(through[index], part.after()[index]);
+            }
+            if (range == 0 || range < covered.size()) {
+                throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
+            }
+            entries.at = 0;
+            Caches.getOrCompute(extractors, pull.topic(), () -> new Extractor(pull.topic().layout))
+                    .addHot(rows.batches(), pull.since(), entries);
+            return new Rounds.Answer(through, covered.equals(wanted), Arrays.copyOf(entries.array, entries.at));
+        } catch (IllegalStateException | ArithmeticException e) {
+            throw new TidewaterException(ErrorCode.TOO_LARGE, "These rows cannot be mirrored: " + e.getMessage(), e);
+        }
+    }
+
+    private <T> CompletableFuture<T> onLoop(CompletableFuture<T> result) {
+        return result.isDone() && loop.inEventLoop() ? result : result.thenApplyAsync(value -> value, loop);
+    }
+}

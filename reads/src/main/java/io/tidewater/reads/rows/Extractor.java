@@ -1,0 +1,167 @@
+package io.tidewater.reads.rows;
+
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.sql.direct.Frame;
+import io.tidewater.sql.plan.Step;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a subject's <i>entries</i>: for each row an i64 key word, and the row in its layout. One thread uses it. */
+public final class Extractor {
+    /** A column of this many rows stays in a core's cache. */
+    private static final int STEP_ROWS = 16_384;
+
+    private final Subject subject;
+    private final RowLayout layout;
+
+    /** What is read of the table. For a view, a column for each key and then one for each measure. */
+    private final List<Column> inputs;
+
+    private final List<Values> values;
+    private final Step.@Nullable Group grouping;
+    private int[] rows = new int[0];
+
+    public Extractor(RowLayout layout) {
+        this.layout = layout;
+        this.subject = layout.subject();
+        Rollup rollup = subject.rollup();
+        inputs = rollup == null
+                ? subject.columns()
+                : Stream.concat(
+                                rollup.keys().stream().map(Rollup.Key::column),
+                                rollup.measures().stream().map(Rollup.Measure::column))
+                        .toList();
+        values = inputs.stream().map(_ -> new Values(true)).toList();
+        grouping = rollup == null ? null : Merging.byPlace(rollup, inputs, function -> function);
+    }
+
+    /** Adds the table's hot rows from a time on. */
+    public void addHot(List<HotBatch> batches, long since, Bytes out) {
+        int count = 0;
+        for (int start = 0, end = 1; end <= batches.size(); end++) {
+            count += batches.get(end - 1).rowCount();
+            if (count >= STEP_ROWS || end == batches.size()) {
+                List<HotBatch> step = batches.subList(start, end);
+                addStep(step, count, since, out);
+                start = end;
+                count = 0;
+            }
+        }
+    }
+
+    /** Adds rows that have the subject's own columns, in order. */
+    public void addMade(ColumnBatch batch, long since, Bytes out) {
+        int count = batch.rowCount();
+        for (int index = 0; index < values.size(); index++) {
+            values.get(index).reset(subject.columns().get(index).type()).add(batch.column(index), 0, count);
+        }
+        write(values, rows(count), keepOwn(keepRecent(count, since)), out);
+    }
+
+    private void addStep(List<HotBatch> step, int rowCount, long since, Bytes out) {
+        // A backfill is passed over by its time alone, and other shards' rows by their keys.
+        load(subject.timeIndex(), step);
+        int count = keepRecent(rowCount, since);
+        if (count > 0) {
+            load(subject.keyIndex(), step);
+            count = keepOwn(count);
+        }
+        if (count == 0) {
+            return;
+        }
+        for (int index = 0; index < inputs.size(); index++) {
+            if (index != subject.timeIndex() && index != subject.keyIndex()) {
+                load(index, step);
+            }
+        }
+        Rollup rollup = subject.rollup();
+        if (rollup == null || grouping == null) {
+            write(values, rows, count, out);
+            return;
+        }
+        for (int key = 0; key < rollup.keys().size(); key++) {
+            roundDown(values.get(key), rollup.keys().get(key).step(), count);
+        }
+        Frame partials = Merging.run(grouping, new Frame(values, rows, count));
+        write(partials.columns(), partials.rows(), partials.count(), out);
+    }
+
+    private void load(int index, List<HotBatch> step) {
+        if (index >= 0) {
+            values.get(index)
+                    .reset(inputs.get(index).type())
+                    .addAll(inputs.get(index).fieldId(), step);
+        }
+    }
+
+    private int[] rows(int count) {
+        rows = rows.length < count ? new int[count] : rows;
+        return rows;
+    }
+
+    /** A bucket that starts before {@code since} may be left incomplete, and is never read. */
+    private int keepRecent(int rowCount, long since) {
+        int[] kept = rows(rowCount);
+        if (since == Subject.ALWAYS) {
+            Arrays.setAll(kept, row -> row);
+            return rowCount;
+        }
+        Values times = values.get(subject.timeIndex());
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            kept[count] = row;
+            count += times.words[row] >= since && !times.nulls[row] ? 1 : 0;
+        }
+        return count;
+    }
+
+    private int keepOwn(int count) {
+        if (subject.keyIndex() < 0) {
+            return count;
+        }
+        Values keys = values.get(subject.keyIndex());
+        if (subject.shardCount() == 1 && !keys.hasNulls) {
+            return count;
+        }
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            int row = rows[index];
+            if (!keys.nulls[row]
+                    && Subject.shardOf(layout.keyWord(values, row), subject.shardCount()) == subject.shard()) {
+                rows[kept++] = row;
+            }
+        }
+        return kept;
+    }
+
+    private void roundDown(Values times, long step, int count) {
+        long start = 0;
+        for (int index = 0; step > 1 && index < count; index++) {
+            long time = times.words[rows[index]];
+            if (time >> 61 != time >> 63) {
+                throw new IllegalStateException("A time is infinite, or nearly");
+            }
+            // Neighbours nearly always share their bucket, which saves a division.
+            if (time < start || time >= start + step) {
+                start = Math.floorDiv(time, step) * step;
+            }
+            times.words[rows[index]] = start;
+        }
+    }
+
+    private void write(List<Values> columns, int[] chosen, int count, Bytes out) {
+        for (int index = 0; index < count; index++) {
+            out.reserve(Long.BYTES);
+            Bytes.LONG.set(out.array, out.at, layout.keyWord(columns, chosen[index]));
+            out.at += Long.BYTES;
+            layout.write(columns, chosen[index], out);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+package io.tidewater.reads.rows;
+
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.schema.Column;
+import io.tidewater.sql.direct.Frame;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subject's rows as bytes, the same in messages and in memory. A key that is a whole number is left out, since whoever
+ * has found the row knows it.
+ *
+ * <pre>
+ * a bit for each column, set if it is null | the time | the other columns
+ * a value has its type's width, or an i32 length and its bytes
+ * </pre>
+ */
+public final class RowLayout {
+    private final Subject subject;
+    private final int maskBytes;
+
+    /** The columns in the order in which they are stored, and their widths. */
+    private final int[] order;
+
+    private final int[] widths;
+
+    /** 0 if rows differ in size. */
+    private final int fixedBytes;
+
+    public RowLayout(Subject subject) {
+        this.subject = subject;
+        List<Column> columns = subject.columns();
+        maskBytes = Math.ceilDiv(columns.size(), Byte.SIZE);
+        order = IntStream.range(0, columns.size())
+                .filter(index -> index != subject.keyIndex() || !subject.hasWholeKey() || index == subject.timeIndex())
+                .boxed()
+                .sorted(Comparator.comparing(index -> index != subject.timeIndex()))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        widths = Arrays.stream(order)
+                .map(index -> columns.get(index).type().widthBytes())
+                .toArray();
+        fixedBytes = Arrays.stream(widths).anyMatch(width -> width == 0)
+                ? 0
+                : maskBytes + Arrays.stream(widths).sum();
+    }
+
+    public Subject subject() {
+        return subject;
+    }
+
+    /** 0 if rows are not found by a key. */
+    long keyWord(List<Values> columns, int row) {
+        if (subject.keyIndex() < 0) {
+            return 0;
+        }
+        Values keys = columns.get(subject.keyIndex());
+        return Values.isBinary(keys.type) ? keys.hashOf(keys.words[row]) : keys.words[row];
+    }
+
+    void write(List<Values> columns, int row, Bytes out) {
+        out.reserve(maskBytes + 16 * order.length);
+        int mask = out.at;
+        Arrays.fill(out.array, mask, mask + maskBytes, (byte) 0);
+        out.at += maskBytes;
+        for (int place = 0; place < order.length; place++) {
+            Values values = columns.get(order[place]);
+            boolean isNull = values.nulls[row];
+            long word = isNull ? 0 : values.words[row];
+            if (isNull) {
+                out.array[mask + (place >>> 3)] |= (byte) (1 << (place & 7));
+            }
+            int width = widths[place];
+            if (width == 0) {
+                out.writeInt(Values.lengthOf(word));
+                out.write(values.heap.array, Values.offsetOf(word), Values.lengthOf(word));
+                out.reserve(16 * order.length);
+                continue;
+            }
+            if (width != 16) {
+                Bytes.LONG.set(out.array, out.at, word);
+            } else if (!isNull) {
+                System.arraycopy(values.heap.array, Values.offsetOf(word), out.array, out.at, 16);
+            }
+            out.at += width;
+        }
+    }
+
+    int sizeAt(byte[] bytes, int offset) {
+        if (fixedBytes > 0) {
+            return fixedBytes;
+        }
+        int at = offset + maskBytes;
+        for (int width : widths) {
+            at += width > 0 ? width : Integer.BYTES + (int) Bytes.INT.get(bytes, at);
+        }
+        return at - offset;
+    }
+
+    /** {@link Subject#ALWAYS} for a row without one. */
+    long timeAt(byte[] bytes, int offset) {
+        if (subject.timeIndex() < 0 || (bytes[offset] & 1) != 0) {
+            return Subject.ALWAYS;
+        }
+        return widths[0] == 4
+                ? (int) Bytes.INT.get(bytes, offset + maskBytes)
+                : (long) Bytes.LONG.get(bytes, offset + maskBytes);
+    }
+
+    /**
+     * The rows from a time on, as the subject's columns.
+     *
+     * @param floor the time below which retention may have removed rows
+     * @return null if one of them lies below the floor
+     */
+    public @Nullable Frame read(List<KeyRows> found, long since, long floor) {
+        int most = 0;
+        for (KeyRows rows : found) {
+            most += (rows.to() - rows.from()) / Math.max(1, fixedBytes > 0 ? fixedBytes : maskBytes + order.length);
+        }
+        Values[] columns = new Values[subject.columns().size()];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = new Values(true).reset(subject.columns().get(index).type());
+            columns[index].grow(most);
+        }
+        int count = 0;
+        for (KeyRows rows : found) {
+            int first = count;
+            byte[] bytes = rows.bytes();
+            for (int at = rows.from(); at < rows.to(); at += sizeAt(bytes, at)) {
+                long time = timeAt(bytes, at);
+                if (time >= since) {
+                    if (time < floor && (subject.timeIndex() < 0 || (bytes[at] & 1) == 0)) {
+                        return null;
+                    }
+                    read(bytes, at, columns, count++);
+                }
+            }
+            if (subject.hasWholeKey()) {
+                Arrays.fill(columns[subject.keyIndex()].words, first, count, rows.key());
+            }
+        }
+        for (Values column : columns) {
+            column.size = count;
+        }
+        return Frame.of(Arrays.asList(columns), count);
+    }
+
+    private void read(byte[] bytes, int offset, Values[] columns, int row) {
+        int at = offset + maskBytes;
+        for (int place = 0; place < order.length; place++) {
+            Values values = columns[order[place]];
+            int width = widths[place];
+            if (width == 0) {
+                width = (int) Bytes.INT.get(bytes, at);
+                at += Integer.BYTES;
+            }
+            if ((bytes[offset + (place >>> 3)] >>> (place & 7) & 1) != 0) {
+                values.nulls[row] = true;
+                values.hasNulls = true;
+            } else {
+                values.words[row] = switch (widths[place]) {
+                    case 8 -> (long) Bytes.LONG.get(bytes, at);
+                    case 4 -> (int) Bytes.INT.get(bytes, at);
+                    case 1 -> bytes[at];
+                    default -> {
+                        values.heap.write(bytes, at, width);
+                        yield Values.span(values.heap.at - width, width);
+                    }
+                };
+            }
+            at += width;
+        }
+    }
+}

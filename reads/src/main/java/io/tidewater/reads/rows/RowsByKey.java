@@ -1,0 +1,161 @@
+package io.tidewater.reads.rows;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.sql.direct.Frame;
+import io.tidewater.sql.plan.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subject's rows in memory, with each key's side by side in one array. An array is only ever added to or replaced, so
+ * what {@link #find} gave stays as it was. One thread at a time uses it.
+ */
+public final class RowsByKey {
+    /** Many small tables, so that growing or sweeping one is never a long pause. */
+    public static final int PARTS = 256;
+
+    /** An array starts with the bytes in use, the size at which it is next merged, and its earliest time. */
+    private static final int MERGE_AT = 4;
+
+    private static final int EARLIEST = 8;
+    private static final int HEADER_BYTES = 16;
+
+    /** An array's own header, and its place in a table that is between a quarter and half full. */
+    private static final int KEY_BYTES = 48;
+
+    private static final int LEAST_MERGED_BYTES = 256;
+
+    private final RowLayout layout;
+    private final Step.@Nullable Group merge;
+    private final List<LongObjectHashMap<byte[]>> parts =
+            Stream.generate(LongObjectHashMap<byte[]>::new).limit(PARTS).toList();
+    private long sizeBytes;
+
+    public RowsByKey(RowLayout layout) {
+        this.layout = layout;
+        Rollup rollup = layout.subject().rollup();
+        this.merge = rollup == null
+                ? null
+                : Merging.ofPartials(rollup, layout.subject().columns());
+    }
+
+    public long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Adds an {@link Extractor}'s entries. */
+    public void add(byte[] entries, int length) {
+        for (int at = 0; at < length; ) {
+            long key = (long) Bytes.LONG.get(entries, at);
+            int size = layout.sizeAt(entries, at + Long.BYTES);
+            append(key, entries, at + Long.BYTES, size);
+            at += Long.BYTES + size;
+        }
+    }
+
+    public @Nullable KeyRows find(long key) {
+        long mixed = mix(key);
+        byte[] rows = partOf(mixed).get(mixed);
+        return rows == null ? null : new KeyRows(key, rows, HEADER_BYTES, used(rows));
+    }
+
+    /** Frees one part's rows before a time. */
+    public void sweep(int part, long since) {
+        LongObjectHashMap<byte[]> keys = parts.get(part);
+        List<Long> old = new ArrayList<>();
+        for (var entry : keys.entries()) {
+            if ((long) Bytes.LONG.get(entry.value(), EARLIEST) < since) {
+                old.add(entry.key());
+            }
+        }
+        Bytes kept = new Bytes();
+        for (long mixed : old) {
+            byte[] rows = keys.get(mixed);
+            kept.at = 0;
+            for (int at = HEADER_BYTES, size; at < used(rows); at += size) {
+                size = layout.sizeAt(rows, at);
+                if (layout.timeAt(rows, at) >= since) {
+                    kept.write(rows, at, size);
+                }
+            }
+            replace(mixed, rows, kept);
+        }
+    }
+
+    private void append(long key, byte[] source, int offset, int size) {
+        long mixed = mix(key);
+        LongObjectHashMap<byte[]> keys = partOf(mixed);
+        byte[] rows = keys.get(mixed);
+        if (rows == null) {
+            rows = newArray(2 * size);
+            keys.put(mixed, rows);
+        } else if (used(rows) + size > rows.length) {
+            sizeBytes -= rows.length;
+            rows = Arrays.copyOf(rows, Math.addExact(used(rows), used(rows) / 4 + 2 * size));
+            sizeBytes += rows.length;
+            keys.put(mixed, rows);
+        }
+        addRow(rows, source, offset, size);
+        if (merge != null && used(rows) > (int) Bytes.INT.get(rows, MERGE_AT)) {
+            List<KeyRows> all = List.of(new KeyRows(key, rows, HEADER_BYTES, used(rows)));
+            Frame merged = Merging.run(merge, Objects.requireNonNull(layout.read(all, Subject.ALWAYS, Subject.ALWAYS)));
+            Bytes fewer = new Bytes();
+            for (int row = 0; row < merged.count(); row++) {
+                layout.write(merged.columns(), row, fewer);
+            }
+            replace(mixed, rows, fewer);
+        }
+    }
+
+    private void replace(long mixed, byte[] old, Bytes kept) {
+        sizeBytes -= KEY_BYTES + old.length;
+        if (kept.at == 0) {
+            partOf(mixed).remove(mixed);
+            return;
+        }
+        int room = merge == null ? kept.at / 8 : kept.at / 2 + 4 * LEAST_MERGED_BYTES;
+        byte[] rows = newArray(kept.at + room);
+        Bytes.INT.set(rows, MERGE_AT, rows.length - LEAST_MERGED_BYTES);
+        for (int at = 0, size; at < kept.at; at += size) {
+            size = layout.sizeAt(kept.array, at);
+            addRow(rows, kept.array, at, size);
+        }
+        partOf(mixed).put(mixed, rows);
+    }
+
+    private byte[] newArray(int roomBytes) {
+        byte[] rows = new byte[HEADER_BYTES + roomBytes];
+        Bytes.INT.set(rows, 0, HEADER_BYTES);
+        Bytes.INT.set(rows, MERGE_AT, LEAST_MERGED_BYTES);
+        Bytes.LONG.set(rows, EARLIEST, Long.MAX_VALUE);
+        sizeBytes += KEY_BYTES + rows.length;
+        return rows;
+    }
+
+    private void addRow(byte[] rows, byte[] source, int offset, int size) {
+        int used = used(rows);
+        System.arraycopy(source, offset, rows, used, size);
+        Bytes.INT.set(rows, 0, used + size);
+        Bytes.LONG.set(rows, EARLIEST, Math.min((long) Bytes.LONG.get(rows, EARLIEST), layout.timeAt(source, offset)));
+    }
+
+    private LongObjectHashMap<byte[]> partOf(long mixed) {
+        return parts.get((int) (mixed >>> 56));
+    }
+
+    private static int used(byte[] rows) {
+        return (int) Bytes.INT.get(rows, 0);
+    }
+
+    /** One to one, since the factor is odd. */
+    private static long mix(long key) {
+        return key * Values.GOLDEN_RATIO;
+    }
+}

@@ -1,0 +1,64 @@
+package io.tidewater.reads.rows;
+
+import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a mirror holds: some columns of a table's rows, or a view's partial rows, to be found by one column. It says all
+ * that a leader needs to know to make them from its hot rows.
+ *
+ * @param viewId 0 for the table's own rows
+ * @param rollup what makes a view's partial rows, whose columns are its results
+ * @param columns for a table, with its field IDs
+ * @param keyIndex the column that rows are found by, or -1 if all lie together
+ * @param timeIndex the column that follows the table's time, or -1
+ * @param shard it holds only the keys of this one among {@code shardCount}
+ */
+public record Subject(
+        long tableId,
+        int schemaVersion,
+        long viewId,
+        @Nullable Rollup rollup,
+        List<Column> columns,
+        int keyIndex,
+        int timeIndex,
+        int shard,
+        int shardCount) {
+    /** A time before all others. A mirror that starts here has every row, even those without a time. */
+    public static final long ALWAYS = Long.MIN_VALUE;
+
+    /** A prime, so that keys which are all multiples of ten or of sixteen still spread. */
+    private static final int SPREAD = 1_021;
+
+    /** A key is its own word if it is a whole number, and otherwise its hash. */
+    public static int shardOf(long keyWord, int shardCount) {
+        return shardCount == 1 ? 0 : Math.floorMod(keyWord, SPREAD) % shardCount;
+    }
+
+    public Subject inShard(int other, int count) {
+        return new Subject(tableId, schemaVersion, viewId, rollup, columns, keyIndex, timeIndex, other, count);
+    }
+
+    public boolean hasWholeKey() {
+        return keyIndex >= 0 && Values.isIntegral(columns.get(keyIndex).type());
+    }
+
+    /** The same test as {@link #shardOf} in SQL, for a key that is an INTEGER or a BIGINT. */
+    public String shardCondition(String keySql) {
+        return "(%s %% %d + %<d) %% %<d %% %d = %d".formatted(keySql, SPREAD, shardCount, shard);
+    }
+
+    /** The least value of the time column that is not before this moment. */
+    public long timeOf(long micros) {
+        return micros == ALWAYS ? ALWAYS : Math.ceilDiv(micros, microsPerTime());
+    }
+
+    public long microsPerTime() {
+        return timeIndex >= 0 && columns.get(timeIndex).type().equals(ColumnType.DATE) ? TimeUnit.DAYS.toMicros(1) : 1;
+    }
+}

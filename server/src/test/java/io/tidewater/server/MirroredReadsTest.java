@@ -1,0 +1,180 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.Query;
+import io.tidewater.client.QueryResult;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Token;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each read that a mirror answers is compared with the general path's answer at the same cut, while rows keep coming. */
+class MirroredReadsTest {
+    private static final int KEYS = 20;
+
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+
+    private final Random random = new Random(7);
+    private final LocalDateTime start =
+            LocalDateTime.now(ZoneOffset.UTC).minusMinutes(3).withNano(0);
+    private int rowNumber;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of("seal.interval", "500ms"));
+        client = cluster.client().build();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"BIGINT,", "TEXT,'meter '"})
+    void lookupsAndViewsAreExactAndFresh(String keyType, String prefix) {
+        String table = create(keyType);
+        client.query(
+                "CREATE MATERIALIZED VIEW %s_v AS SELECT date_trunc('minute', ts) AS minute, k, count(*) AS n, count(wh) AS c, sum(wh) AS wh, max(volts) AS top FROM %<s GROUP BY 1, 2"
+                        .formatted(table));
+        IntFunction<Object> key = number -> prefix == null ? (Object) (long) (number - 3) : prefix + "'" + number;
+        IntFunction<String> literal = number -> prefix == null
+                ? key.apply(number).toString()
+                : "'" + key.apply(number).toString().replace("'", "''") + "'";
+        write(table, key, 2_000);
+        List<IntFunction<Query>> reads = List.of(
+                n -> Query.of("SELECT * FROM %s WHERE k = $1 AND ts >= $2".formatted(table), key.apply(n), start),
+                n -> Query.of("SELECT _position, note, price FROM %s WHERE k = %s".formatted(table, literal.apply(n))),
+                n -> Query.of(
+                        "SELECT k, count(*), sum(wh) FROM %s WHERE k IN (%s, %s, %<s) AND ts > TIMESTAMP '%s' GROUP BY k"
+                                .formatted(table, literal.apply(n), literal.apply(n + 1), start.plusSeconds(n + 1))),
+                n -> Query.of(
+                        "SELECT ts, id FROM %s WHERE k = $1 ORDER BY ts DESC, id LIMIT 2".formatted(table),
+                        key.apply(n)),
+                n -> Query.of("SELECT * FROM %s_v WHERE k = $1 AND minute >= $2".formatted(table), key.apply(n), start),
+                _ -> Query.of("SELECT minute, sum(n) FROM %s_v GROUP BY 1".formatted(table)));
+
+        for (IntFunction<Query> read : reads) {
+            compareUntilMirrored(read, () -> write(table, key, 30));
+        }
+    }
+
+    @Test
+    void aMirrorNeverOutlivesItsColumnsItsNameOrItsRows() {
+        String table = create("INTEGER");
+        IntFunction<Query> read = n -> Query.of("SELECT * FROM %s WHERE k = $1".formatted(table), n);
+        Supplier<Token> write = () -> write(table, number -> number, 30);
+        compareUntilMirrored(read, write);
+
+        client.query("ALTER TABLE %s ADD COLUMN extra INTEGER".formatted(table));
+        assertThat(client.query(read.apply(1)).columns().getLast().name()).isEqualTo("extra");
+        client.query("ALTER TABLE %s SET (retention = '1h')".formatted(table));
+        client.whenReached("durable", List.of(write.get())).join();
+        InProcessCluster.eventually(
+                () -> cluster.sql(0, "SELECT count(*) FROM %s WHERE ts < now() - INTERVAL 2 DAY".formatted(table))
+                                .at("/rows/0/0")
+                                .asInt()
+                        == 0);
+        for (int key = 0; key < KEYS; key++) {
+            compare(read.apply(key), null);
+        }
+        compareUntilMirrored(
+                n -> Query.of("SELECT id FROM %s WHERE k = $1 AND ts >= $2".formatted(table), n, start), write);
+
+        client.query("ALTER TABLE %s RENAME TO moved".formatted(table));
+        assertThatThrownBy(() -> client.query(read.apply(1))).hasMessageContaining("no table");
+    }
+
+    private String create(String keyType) {
+        String table = "t_" + keyType.toLowerCase(Locale.ROOT);
+        client.query(
+                "CREATE TABLE %s (id INTEGER, k %s, ts TIMESTAMP, wh BIGINT, volts REAL, note TEXT, price DECIMAL(30,2), ok BOOLEAN) WITH (partitions = 6, key = 'k', time = 'ts')"
+                        .formatted(table, keyType));
+        return table;
+    }
+
+    /** Some rows are days late, and any value may be null. */
+    private Token write(String table, IntFunction<Object> key, int count) {
+        List<Object> values = new ArrayList<>();
+        List<String> rows = new ArrayList<>();
+        for (int row = 0; row < count; row++) {
+            values.add(rowNumber++);
+            Stream.of(
+                            key.apply(random.nextInt(KEYS)),
+                            start.plusSeconds(random.nextInt(180)).minusDays(random.nextInt(8) == 0 ? 3 : 0),
+                            random.nextLong(-5, 1L << 62),
+                            random.nextFloat(),
+                            "é".repeat(random.nextInt(4)),
+                            BigDecimal.valueOf(random.nextLong(), 2),
+                            random.nextBoolean())
+                    .forEach(value -> values.add(random.nextInt(12) == 0 ? null : value));
+            rows.add(IntStream.rangeClosed(8 * row + 1, 8 * row + 8)
+                    .mapToObj(number -> "$" + number)
+                    .collect(Collectors.joining(", ", "(", ")")));
+        }
+        return client.query(
+                        "INSERT INTO %s (id, k, ts, wh, volts, note, price, ok) VALUES %s"
+                                .formatted(table, String.join(", ", rows)),
+                        values.toArray())
+                .write()
+                .orElseThrow()
+                .token();
+    }
+
+    private void compareUntilMirrored(IntFunction<Query> read, Supplier<Token> write) {
+        long before = mirroredReads();
+        InProcessCluster.eventually(() -> {
+            for (int count = 0; count < 6; count++) {
+                compare(read.apply(random.nextInt(KEYS)), write.get());
+            }
+            return mirroredReads() >= before + 20;
+        });
+    }
+
+    /** The write's token is not passed on, since any read must have it. */
+    private static void compare(Query query, Token written) {
+        QueryResult result = client.query(query);
+        List<String> rows = result.toList().stream().map(Object::toString).toList();
+        assertThat(written == null || result.cut().cuts().getFirst().provesAll(List.of(written)))
+                .as("fresh")
+                .isTrue();
+        assertThat(rows)
+                .as(query.toString())
+                .containsExactlyInAnyOrderElementsOf(client.query(query.at(result.cut())).toList().stream()
+                        .map(Object::toString)
+                        .toList());
+    }
+
+    private static long mirroredReads() {
+        return IntStream.range(0, 3)
+                .mapToObj(
+                        node -> cluster.send(cluster.request(node, "/metrics")).text())
+                .flatMap(String::lines)
+                .filter(line -> line.startsWith("tidewater_short_reads_total"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+}
