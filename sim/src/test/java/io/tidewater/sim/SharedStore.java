@@ -39,7 +39,7 @@ final class SharedStore extends MemoryObjectStore {
     }
 
     @Override
-    public Optional<Versioned> get(String key, Deadline deadline) {
+    public synchronized Optional<Versioned> get(String key, Deadline deadline) {
         if (key.equals(RECORD) && scheduler.chance(faultRate)) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "The request was lost");
         }
@@ -47,7 +47,7 @@ final class SharedStore extends MemoryObjectStore {
     }
 
     @Override
-    public Optional<String> putIf(String key, byte[] bytes, String etag, Deadline deadline) {
+    public synchronized Optional<String> putIf(String key, byte[] bytes, String etag, Deadline deadline) {
         if (!key.equals(RECORD)) {
             return super.putIf(key, bytes, etag, deadline);
         }

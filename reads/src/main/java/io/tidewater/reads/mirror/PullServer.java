@@ -46,7 +46,7 @@ final class PullServer {
         long tableId = pull.topic().subject.tableId();
         CompletableFuture<long[]> proof = part.leader().equals(sources.node().nodeId())
                 ? sources.logs().provePositions(tableId)
-                : CompletableFuture.completedFuture(new long[0]);
+                : sources.logs().provePositionsFor(tableId, part.leader());
         return onLoop(proof).thenCompose(proved -> {
             requireSameTable(pull);
             List<Token.Mark> ofEarlierEpochs = new ArrayList<>();

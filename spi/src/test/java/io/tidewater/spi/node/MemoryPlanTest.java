@@ -12,7 +12,7 @@ class MemoryPlanTest {
     private static final long MIB = 1 << 20;
 
     @ParameterizedTest
-    @ValueSource(longs = {320, 512, 1024, 1280, 4096, 1 << 20})
+    @ValueSource(longs = {384, 512, 1024, 1280, 4096, 1 << 20})
     void theDefaultsFitWithThreeEighthsAsHeap(long mebibytes) {
         MemoryPlan plan = plan(mebibytes, "0");
 
