@@ -3,6 +3,7 @@ package io.tidewater.bench;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
 import java.io.PrintWriter;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
 import io.tidewater.client.Producer;

@@ -6,6 +6,7 @@ import io.tidewater.bench.check.Verdict;
 import io.tidewater.bench.rows.Pool;
 import io.tidewater.bench.workload.Shard;
 import io.tidewater.bench.workload.TableSpec;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;

@@ -5,6 +5,7 @@ import io.tidewater.check.fault.FaultKind;
 import io.tidewater.check.fault.Network;
 import io.tidewater.check.rule.Judge;
 import io.tidewater.check.rule.Verdict;
+import io.tidewater.check.testbed.Testbed;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -13,6 +13,7 @@ import io.tidewater.check.history.Event;
 import io.tidewater.check.history.History;
 import io.tidewater.check.load.Schema;
 import io.tidewater.check.load.Workload;
+import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tidewater.cli;
 
 import io.tidewater.bench.BenchCommand;
-import io.tidewater.bench.Target;
+import io.tidewater.bench.workload.Target;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -2,7 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.check.CheckCommand;
 import io.tidewater.check.CheckOptions;
-import io.tidewater.check.Testbed;
+import io.tidewater.check.testbed.Testbed;
 import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Plan;
 import io.tidewater.server.Node;

@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import io.tidewater.bench.Target;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LocalCluster;

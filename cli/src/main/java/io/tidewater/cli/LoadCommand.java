@@ -1,6 +1,6 @@
 package io.tidewater.cli;
 
-import io.tidewater.bench.Target;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.cli.load.Convention;
 import io.tidewater.cli.load.LoadOptions;
 import io.tidewater.cli.load.Loader;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.bench.Demo;
-import io.tidewater.bench.Target;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.Query;

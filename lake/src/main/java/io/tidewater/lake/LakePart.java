@@ -16,6 +16,7 @@ import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.seal.SealWriter;
 import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.Clocks;
 import io.tidewater.lake.upkeep.Janitor;
 import io.tidewater.lake.upkeep.MergeWorker;

@@ -7,6 +7,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.seal.TableSealer;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.upkeep.CommitterTerm;
 import io.tidewater.lake.upkeep.Garbage;
 import io.tidewater.lake.upkeep.Upkeep;

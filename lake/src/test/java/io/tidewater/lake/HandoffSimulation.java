@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.sim.Bug;
 import io.tidewater.lake.sim.SimulatedCommitter;
 import io.tidewater.lake.sim.SimulatedSealer;

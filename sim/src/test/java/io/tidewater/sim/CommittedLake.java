@@ -3,10 +3,10 @@ package io.tidewater.sim;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.PositionRanges;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.sim.Bug;
 import io.tidewater.lake.sim.Office;
 import io.tidewater.lake.sim.SimulatedCommitter;

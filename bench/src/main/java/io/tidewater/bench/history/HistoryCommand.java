@@ -2,7 +2,7 @@ package io.tidewater.bench.history;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.bench.Target;
+import io.tidewater.bench.workload.Target;
 import io.tidewater.client.TidewaterClient;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -2,11 +2,11 @@ package io.tidewater.check.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Via;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
 import io.tidewater.client.Row;

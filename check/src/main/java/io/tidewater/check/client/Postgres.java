@@ -2,13 +2,13 @@ package io.tidewater.check.client;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Via;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.URI;

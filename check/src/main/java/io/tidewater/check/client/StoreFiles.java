@@ -1,6 +1,6 @@
 package io.tidewater.check.client;
 
-import io.tidewater.check.Testbed;
+import io.tidewater.check.testbed.Testbed;
 import java.net.URI;
 import java.time.Duration;
 import org.apache.iceberg.inmemory.InMemoryInputFile;

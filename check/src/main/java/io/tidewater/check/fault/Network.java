@@ -1,6 +1,6 @@
 package io.tidewater.check.fault;
 
-import io.tidewater.check.Testbed;
+import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,6 @@
 package io.tidewater.check.fault;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.client.Sql;
@@ -11,6 +9,8 @@ import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
 import io.tidewater.check.load.Schema;
 import io.tidewater.check.load.Workload;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

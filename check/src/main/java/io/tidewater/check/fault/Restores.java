@@ -1,10 +1,10 @@
 package io.tidewater.check.fault;
 
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.History;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.tidewater.check.fault;
 
-import io.tidewater.check.Pause;
 import io.tidewater.check.fault.FaultKind.Group;
+import io.tidewater.check.testbed.Pause;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.Pause;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
@@ -8,6 +7,7 @@ import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Event.AgedRead;
 import io.tidewater.check.history.Event.AgedWrite;
 import io.tidewater.check.history.Event.Retention;
+import io.tidewater.check.testbed.Pause;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;

@@ -1,7 +1,6 @@
 package io.tidewater.check.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidewater.check.Pause;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.client.Sql;
@@ -13,6 +12,7 @@ import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.testbed.Pause;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.Pause;
 import io.tidewater.check.client.Native;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
@@ -10,6 +9,7 @@ import io.tidewater.check.history.Event.Write;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.testbed.Pause;
 import io.tidewater.client.Producer;
 import io.tidewater.client.ProducerOptions;
 import io.tidewater.client.Table;

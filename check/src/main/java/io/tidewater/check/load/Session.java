@@ -1,7 +1,5 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Http.Reply;
 import io.tidewater.check.client.Native;
@@ -18,6 +16,8 @@ import io.tidewater.check.history.History;
 import io.tidewater.check.history.KeyType;
 import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.Pause;
 import io.tidewater.check.client.Sql.Question;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Definition.Verb;
+import io.tidewater.check.testbed.Pause;
 import java.util.SplittableRandom;
 
 /** Creates a view and drops it, and reads it on every node after each. No name is used twice. */

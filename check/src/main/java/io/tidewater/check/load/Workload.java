@@ -1,13 +1,13 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.Pause;
-import io.tidewater.check.Testbed;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Iceberg;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.KeyType;
+import io.tidewater.check.testbed.Pause;
+import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

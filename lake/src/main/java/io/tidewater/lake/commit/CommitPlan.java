@@ -3,7 +3,6 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Floors;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
@@ -14,6 +13,7 @@ import io.tidewater.lake.format.MetadataJson;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.Snapshot;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.table.TableDefinition;

@@ -1,8 +1,8 @@
 package io.tidewater.lake.seal;
 
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.log.LogMark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

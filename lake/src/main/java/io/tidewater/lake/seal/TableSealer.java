@@ -1,13 +1,13 @@
 package io.tidewater.lake.seal;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.Committer;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;

@@ -1,10 +1,10 @@
 package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;

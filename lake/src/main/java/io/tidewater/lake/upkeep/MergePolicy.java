@@ -2,11 +2,11 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,13 +2,13 @@ package io.tidewater.lake.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.CommitPlan;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.SideFile;
 import io.tidewater.lake.format.StateCodec;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.testing.FakeFiles;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;

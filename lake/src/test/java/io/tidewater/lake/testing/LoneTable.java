@@ -3,7 +3,6 @@ package io.tidewater.lake.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.catalog.Incarnation;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.PinnedVersion;
@@ -13,6 +12,7 @@ import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.TableWriter;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;

@@ -1,10 +1,10 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
 import java.util.ArrayList;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.lake.LakeSettings;
 import io.tidewater.lake.commit.Change;
 import io.tidewater.lake.commit.CommitPlan;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Root;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;

@@ -30,7 +30,13 @@ public record NodeContext(
             Settings settings,
             Metrics metrics,
             Peers peers) {
-        this(nodeId, runId, directory, cores, memoryBytes, settings, metrics, peers, new Background(metrics));
+        this(nodeId, runId, directory, cores, memoryBytes, settings, metrics, peers, new Background());
+        metrics.gauge(
+                "background_failures_total", "Attempts at background work that failed", background::failedAttempts);
+        metrics.gauge(
+                "background_failing",
+                "Background tasks that keep failing; system.failures names them",
+                () -> background.failing().size());
     }
 
     public long bytesFor(MemoryShare share) {

@@ -1,6 +1,5 @@
 package io.tidewater.spi.task;
 
-import io.tidewater.spi.node.Metrics;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,23 +23,20 @@ public final class Background {
     public record Failing(String work, long tableId, long forMillis, String error) {}
 
     final Set<Trouble> lasting = ConcurrentHashMap.newKeySet();
-    final LongAdder failures;
+    final LongAdder failures = new LongAdder();
     final LongSupplier clockMillis;
     volatile LongFunction<String> tableNames = Long::toString;
 
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("background-timer").factory());
 
-    public Background(Metrics metrics) {
-        this(metrics, Threads::nowMillis);
+    public Background() {
+        this(Threads::nowMillis);
     }
 
     /** @param clockMillis says how long a failure has lasted */
-    Background(Metrics metrics, LongSupplier clockMillis) {
+    Background(LongSupplier clockMillis) {
         this.clockMillis = clockMillis;
-        this.failures = metrics.counter("background_failures_total", "Attempts at background work that failed");
-        metrics.gauge(
-                "background_failing", "Background tasks that keep failing; system.failures names them", lasting::size);
         timer.setRemoveOnCancelPolicy(true);
         timer.setKeepAliveTime(10, TimeUnit.SECONDS);
         timer.allowCoreThreadTimeOut(true);
@@ -74,6 +70,10 @@ public final class Background {
     /** Runs something once. */
     public Future<?> after(long delayNanos, Executor threads, Runnable run) {
         return timer.schedule(() -> threads.execute(run), delayNanos, TimeUnit.NANOSECONDS);
+    }
+
+    public long failedAttempts() {
+        return failures.sum();
     }
 
     public List<Failing> failing() {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.spi.node.Metrics;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +17,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class BackgroundTest {
-    private final Metrics metrics = new Metrics();
     private final AtomicLong clockMillis = new AtomicLong();
-    private final Background background = new Background(metrics, clockMillis::get);
+    private final Background background = new Background(clockMillis::get);
     private final BlockingQueue<Runnable> due = new LinkedBlockingQueue<>();
     private final AtomicInteger runs = new AtomicInteger();
 
@@ -40,8 +38,7 @@ class BackgroundTest {
         due.take().run();
         assertThat(background.failing())
                 .containsExactly(new Background.Failing("Deleting", 7, Trouble.LASTING_MILLIS, "Access denied"));
-        assertThat(metrics.all().get("background_failing").value().getAsDouble())
-                .isOne();
+        assertThat(background.failedAttempts()).isPositive();
 
         due.take().run();
         assertThat(task.error()).isEmpty();

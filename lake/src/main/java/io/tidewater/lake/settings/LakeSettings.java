@@ -1,4 +1,4 @@
-package io.tidewater.lake;
+package io.tidewater.lake.settings;
 
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
@@ -55,7 +55,7 @@ public record LakeSettings(
     private static final Setting<Long> DOWN_NODE_GRACE = Setting.millis(
             "gc.down_node_grace", "1h", "How long files are kept for the queries of a node that is down.");
 
-    static final List<Setting<?>> ALL = List.of(
+    public static final List<Setting<?>> ALL = List.of(
             SEAL_MAX_BYTES,
             SEAL_INTERVAL,
             SEAL_GAP,

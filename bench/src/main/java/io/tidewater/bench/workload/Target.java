@@ -1,4 +1,4 @@
-package io.tidewater.bench;
+package io.tidewater.bench.workload;
 
 import io.tidewater.client.TidewaterClient;
 import java.net.URI;

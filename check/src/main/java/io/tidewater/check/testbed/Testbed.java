@@ -1,4 +1,4 @@
-package io.tidewater.check;
+package io.tidewater.check.testbed;
 
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,0 +1,2 @@
+/** The processes under test, and waiting for them. */
+package io.tidewater.check.testbed;

@@ -1,0 +1,2 @@
+/** The settings of sealing, commits and upkeep. */
+package io.tidewater.lake.settings;
