@@ -17,7 +17,7 @@ LOG_BUGS = {
     "commit-without-quorum": ("Leadership", "byQuorum(syncedHere, Feed::synced)", "syncedHere"),
     "acknowledge-before-fsync": ("Upstream", "unsynced.getFirst().walEnd() <= local.wal().synced()", "true"),
     "leader-counts-unsynced": ("Leadership", "replica.syncedNumber()", "replica.lastNumber()"),
-    "restarted-replica-counts": ("Partition", "replica.summary(), counts, leases", "replica.summary(), true, leases"),
+    "restarted-replica-counts": ("Partition", "counts, leases)", "true, leases)"),
     "counts-before-catching-up": ("Upstream", "number >= partition.catchUpTarget", "true"),
     "restart-forgets-fence": ("Partitions", "table.assignments.get(number).epoch(), inherited", "0, inherited"),
     "restarted-leader-keeps-epoch": ("LogNode", "&& assignment.leaderRunId() == local.runId()", ""),
@@ -31,19 +31,6 @@ LOG_BUGS = {
     "lease-outlives-fence": ("Partition", "leader.endSession();", ""),
     "watermark-without-lease": ("Proofs", "&& leadership.leaseUntilMillis() > now", ""),
     "position-without-lease": ("Replica", "held.holdsAt(clock.getAsLong())", "true"),
-    "vouch-for-own-log-only": ("Vouching", "!claim.compared && theirs > claim.target", "false"),
-    "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
-    "vouch-before-own-fsync": ("Vouching", "|| replica.syncedNumber() < claim.target", ""),
-    "vouch-before-other-fsync": ("Tails", "if (synced)", "if (true)"),
-    "vouch-for-young-records": ("Vouching", "now - claim.knownMillis < Timing.VOUCHED_AGE_MILLIS ||", ""),
-    "vouch-despite-fence": ("Partition", "return epoch == fence &&", "return"),
-    "vouch-without-counting": ("Partition", "&& counts && servingEpoch", "&& servingEpoch"),
-    "vouch-before-serving": ("Feed", "&& leadership.isServing()", ""),
-    "vouch-without-commit": ("Vouching", "replica.commit(claim.target);", ""),
-    "leader-ignores-vouching": ("Leadership", "|| clearedTicket >= ticket", "|| true"),
-    "leader-trusts-old-inquiry": ("Proofs", "now, sentTicket + 1,", "now, sentTicket,"),
-    "seconder-forgets-vouching": ("Tails", "tail.partition().vouch(tail.own());", ""),
-    "restart-forgets-vouching": ("Partition", "vouch(replica.lastNumber());", ""),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
     "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),
     "status-answers-early": ("Sequencer", "writer.lastRecord, call, written", "0, call, written"),
@@ -57,6 +44,25 @@ LOG_BUGS = {
         "ByteBuffer.allocate(0)",
     ),
     "no-admission": ("Admission", "own > allowed || followers > allowed", "false"),
+}
+VOUCHING_BUGS = {
+    "vouch-for-own-log-only": ("Vouching", "!claim.compared && theirs > claim.target", "false"),
+    "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
+    "vouch-before-own-fsync": ("Vouching", "|| replica.syncedNumber() < claim.target", ""),
+    "vouch-before-other-fsync": ("Tails", "if (synced)", "if (true)"),
+    "vouch-for-young-records": ("Vouching", "now - claim.knownMillis < Timing.VOUCHED_AGE_MILLIS ||", ""),
+    "vouch-despite-fence": (
+        "Partition",
+        "Assignment assignment = assignment(); return epoch == fence",
+        "Assignment assignment = assignment(); return epoch < fence && counts || epoch == fence",
+    ),
+    "vouch-without-counting": ("Partition", "&& counts && servingEpoch", "&& servingEpoch"),
+    "vouch-before-serving": ("Feed", "&& leadership.isServing()", ""),
+    "vouch-without-commit": ("Vouching", "replica.commit(claim.target);", ""),
+    "leader-ignores-vouching": ("Leadership", "|| clearedTicket >= ticket", "|| true"),
+    "leader-trusts-old-inquiry": ("Proofs", "now, sentTicket + 1,", "now, sentTicket,"),
+    "seconder-forgets-vouching": ("Tails", "tail.partition().vouch(tail.own());", ""),
+    "restart-forgets-vouching": ("Partition", "vouch(replica.lastNumber());", ""),
 }
 CONTROLLER_BUGS = {
     "restarted-run-holds-its-epoch": ("Nodes", "member.runId() == assignment.leaderRunId() &&", ""),
@@ -115,6 +121,7 @@ SURVIVOR_BUGS = {
 }
 # The log's own simulation is quicker, and its controller more hostile than the real one.
 LOG_SIMULATION = "io.tidewater.log.sim.Simulation"
+VOUCHING_SIMULATION = "io.tidewater.log.sim.VouchingSimulation"
 CLUSTER_SIMULATION = "io.tidewater.sim.ClusterSimulation"
 LEASE_SIMULATION = "io.tidewater.control.leader.LeaseSimulation"
 RESTORE_SIMULATION = "io.tidewater.sim.RestoreSimulation"
@@ -122,6 +129,7 @@ BUGS = {
     name: (module, simulation, *bug)
     for module, simulation, bugs in [
         ("log", LOG_SIMULATION, LOG_BUGS),
+        ("log", VOUCHING_SIMULATION, VOUCHING_BUGS),
         ("control", CLUSTER_SIMULATION, CONTROLLER_BUGS),
         ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),

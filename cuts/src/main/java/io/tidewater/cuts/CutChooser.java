@@ -6,18 +6,23 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.cuts.route.Round;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +35,13 @@ final class CutChooser {
     private final Fanout fanout;
     private final LeaderRouter router;
     private final Catalog catalog;
+    private final ScheduledExecutorService timer;
 
-    CutChooser(Fanout fanout, LeaderRouter router, Catalog catalog) {
+    CutChooser(Fanout fanout, LeaderRouter router, Catalog catalog, ScheduledExecutorService timer) {
         this.fanout = fanout;
         this.router = router;
         this.catalog = catalog;
+        this.timer = timer;
     }
 
     /** All that was replicated before this call, and at least the tokens. */
@@ -51,8 +58,8 @@ final class CutChooser {
                     .filter(mark -> !TableMemory.proves(boundary, mark))
                     .map(Token.Mark::partition)
                     .collect(Collectors.toSet());
-            Gathering gathering =
-                    new Gathering(definition.id(), boundary.clone(), unproved(marks, memory, boundary), deadline);
+            Gathering gathering = new Gathering(table, boundary.clone(), unproved(marks, memory, boundary), deadline);
+            Round<Integer> round = new HedgedRound<>(gathering, gathering::askFollowers, fanout.lateNodes(), timer);
             CompletableFuture<List<Integer>> skipped = !staleOk
                     ? CompletableFuture.completedFuture(List.of())
                     : memory.silence.ask(
@@ -62,11 +69,11 @@ final class CutChooser {
                                     .filter(partition -> !required.contains(partition))
                                     .toList(),
                             deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2)),
-                            gathering);
+                            round);
             return (staleOk
                             ? router.askInRounds(
-                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, gathering)
-                            : router.askAll(definition.id(), deadline, gathering))
+                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
+                            : router.askAll(definition.id(), deadline, round))
                     .thenCombine(skipped, (missing, behind) -> {
                         if (!missing.isEmpty()) {
                             throw router.unreachable(definition.id(), missing);
@@ -167,6 +174,7 @@ final class CutChooser {
 
     /** The positions of one cut, as the leaders' answers come in. */
     private final class Gathering implements Round<Integer> {
+        private final TablePlacement table;
         private final long tableId;
         private final long[] positions;
         private final Map<Integer, List<Token.Mark>> marks;
@@ -180,8 +188,9 @@ final class CutChooser {
         /** ALTER TABLE does not wait for a node that is paused or cut off, so the leaders may know better than this one. */
         private volatile int schemaVersion;
 
-        Gathering(long tableId, long[] start, List<Token.Mark> marks, Deadline deadline) {
-            this.tableId = tableId;
+        Gathering(TablePlacement table, long[] start, List<Token.Mark> marks, Deadline deadline) {
+            this.table = table;
+            this.tableId = table.definition().id();
             this.positions = start;
             this.marks = marks.stream().collect(Collectors.groupingBy(Token.Mark::partition));
             this.deadline = deadline;
@@ -197,6 +206,43 @@ final class CutChooser {
                             Round.each(asked, (_, partitions) -> after(partitions)),
                             deadline),
                     (leader, answer) -> answer.thenApply(given -> take(given, asked.getOrDefault(leader, List.of()))));
+        }
+
+        /** Asks the first follower that is not late itself, which is also where a scan will look for the rows. */
+        CompletableFuture<Boolean> askFollowers(String leader, List<Integer> partitions) {
+            Set<String> late = fanout.lateNodes().late();
+            Map<String, List<Integer>> byFollower = new HashMap<>();
+            for (Integer partition : partitions) {
+                Assignment assignment = table.assignments().get(partition);
+                Optional<String> follower = assignment.activeReplicas().stream()
+                        .filter(node -> !node.equals(leader) && !late.contains(node))
+                        .findFirst();
+                if (follower.isEmpty()) {
+                    return CompletableFuture.completedFuture(false);
+                }
+                byFollower
+                        .computeIfAbsent(follower.get(), _ -> new ArrayList<>())
+                        .add(partition);
+            }
+            var led = new StageProtocol.Led(tableId, leader);
+            return fanout
+                    .ask(StageProtocol.VOUCH, led, Round.each(byFollower, (_, _) -> Empty.VALUE), deadline)
+                    .entrySet()
+                    .stream()
+                    .map(answer -> answer.getValue()
+                            .thenApply(
+                                    given -> takeVouched(given, byFollower.getOrDefault(answer.getKey(), List.of()))))
+                    .reduce(
+                            CompletableFuture.completedFuture(true),
+                            (one, other) -> one.thenCombine(other, Boolean::logicalAnd));
+        }
+
+        /** Only a leader can wait for a token, or tell whether one of an earlier epoch survived. */
+        private synchronized boolean takeVouched(StageProtocol.Replicated answer, List<Integer> asked) {
+            return take(answer, asked).isEmpty()
+                    && asked.stream()
+                            .flatMap(partition -> marks.getOrDefault(partition, List.of()).stream())
+                            .allMatch(mark -> TableMemory.proves(positions, mark));
         }
 
         private StageProtocol.After after(List<Integer> partitions) {

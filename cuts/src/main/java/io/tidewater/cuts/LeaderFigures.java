@@ -92,11 +92,20 @@ final class LeaderFigures {
     }
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
-        return sources.logs().provePositions(tableId).thenApply(positions -> {
-            TablePlacement table = cluster.state().tables().get(tableId);
-            return StageProtocol.Replicated.of(
-                    table == null ? 0 : table.definition().schema().version(), positions);
-        });
+        return sources.logs().provePositions(tableId).thenApply(positions -> withSchema(tableId, positions));
+    }
+
+    /** For the partitions that this node follows from a late leader. */
+    CompletableFuture<StageProtocol.Replicated> vouched(long tableId, String leaderId) {
+        return sources.logs()
+                .provePositionsFor(tableId, leaderId)
+                .thenApply(positions -> withSchema(tableId, positions));
+    }
+
+    private StageProtocol.Replicated withSchema(long tableId, long[] positions) {
+        TablePlacement table = cluster.state().tables().get(tableId);
+        return StageProtocol.Replicated.of(
+                table == null ? 0 : table.definition().schema().version(), positions);
     }
 
     /** A leader that has only just begun gets a moment to learn the catalog version, rather than give no durable figure. */

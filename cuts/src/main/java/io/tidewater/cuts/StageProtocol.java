@@ -47,6 +47,9 @@ final class StageProtocol {
 
     record Figures(int[] partitions, List<StageFigures> stages, long changeCount) {}
 
+    /** The partitions of a table that one node leads. */
+    record Led(long tableId, String leaderId) {}
+
     record Change(long tableId, int timeoutMillis) {}
 
     private static final Codec<List<Token.Mark>> MARKS = Codecs.listOf(Codecs.of(
@@ -85,6 +88,10 @@ final class StageProtocol {
     /** Gives the replicated positions of the table with this ID. Every query asks it of every leader. */
     static final GroupMethod<Long, After, Replicated> CUT =
             new GroupMethod<>(701, "cut", Method.Lane.CONTROL, Codecs.LONG, AFTER, REPLICATED, true);
+
+    /** The same from a follower, in place of a late leader. */
+    static final GroupMethod<Led, Empty, Replicated> VOUCH =
+            new GroupMethod<>(704, "vouch", Method.Lane.CONTROL, Codec.of(Led.class), Codecs.NOTHING, REPLICATED, true);
 
     /** Gives every stage of the table with this ID. */
     static final GroupMethod<Long, Empty, Figures> FIGURES = new GroupMethod<>(

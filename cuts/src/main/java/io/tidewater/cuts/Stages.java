@@ -58,7 +58,7 @@ public final class Stages implements Cuts {
         this.router = router;
         this.executor = timer;
         this.catalog = sources.catalog();
-        this.chooser = new CutChooser(fanout, router, sources.catalog());
+        this.chooser = new CutChooser(fanout, router, sources.catalog(), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources);
@@ -78,6 +78,7 @@ public final class Stages implements Cuts {
                 (tableId, after, _) -> waits.await(
                                 tableId, after.marks(), Stage.REPLICATED, Deadline.afterMillis(after.timeoutMillis()))
                         .thenCompose(_ -> figures.replicated(tableId)));
+        fanout.serve(StageProtocol.VOUCH, (led, _, _) -> figures.vouched(led.tableId(), led.leaderId()));
         fanout.serve(
                 StageProtocol.FIGURES,
                 (tableId, _, _) -> figures.all(known(tableId), waits.changeCount(tableId), timer));

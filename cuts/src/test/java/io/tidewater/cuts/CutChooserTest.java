@@ -44,7 +44,7 @@ class CutChooserTest {
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             answerCuts(current, new StageProtocol.Replicated(2, new int[] {1}, new long[] {7}));
 
-            Cut cut = new CutChooser(stale.context().peers().fanout(), new LeaderRouter(cluster, timer), catalog)
+            Cut cut = new CutChooser(stale.context().peers().fanout(), new LeaderRouter(cluster, timer), catalog, timer)
                     .latest(table, new TableMemory(2), List.of(), false, Deadline.afterMillis(30_000))
                     .join()
                     .cut();

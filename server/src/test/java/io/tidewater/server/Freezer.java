@@ -27,6 +27,7 @@ final class Freezer implements Interposer {
     private volatile long viewsFrozenAt = -1;
 
     private volatile boolean whollyFrozen;
+    private volatile boolean leaderMuted;
 
     Freezer(int partition) {
         frozen = partition;
@@ -40,7 +41,13 @@ final class Freezer implements Interposer {
         whollyFrozen = true;
     }
 
+    /** The partition's leader gives no cut, as if it were cut off from those who ask. */
+    void muteLeader() {
+        leaderMuted = true;
+    }
+
     void thaw() {
+        leaderMuted = false;
         whollyFrozen = false;
         viewsFrozenAt = -1;
         wakers.forEach(Runnable::run);
@@ -103,7 +110,10 @@ final class Freezer implements Interposer {
 
             @Override
             public CompletableFuture<long[]> provePositions(long tableId) {
-                return real.provePositions(tableId).thenApply(this::withoutFrozen);
+                return real.provePositions(tableId)
+                        .thenCompose(positions -> leaderMuted && positions.length > frozen && positions[frozen] >= 0
+                                ? new CompletableFuture<>()
+                                : CompletableFuture.completedFuture(withoutFrozen(positions)));
             }
 
             @Override

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One partition of 2,000 is frozen: first only the work on its view, and then all of it. */
+/** One partition of 2,000 is frozen: first only the work on its view, then all of it, and last only its leader's part of cuts. */
 class FrozenPartitionTest {
     private static final int PARTITIONS = 2_000;
     private static final String VIEW = "view:totals";
@@ -79,6 +79,15 @@ class FrozenPartitionTest {
             await(List.of(stuck), 60_000).ok();
             assertThat(total(Map.of()).ok().get("rows").toString()).isEqualTo("[[62]]");
             InProcessCluster.eventually(() -> laggards(VIEW).isEmpty());
+
+            freezer.muteLeader();
+            cluster.write(0, "t", "producer=stuck&sequence=2", "{\"id\":1}").ok();
+            for (int node = 0; node < 3; node++) {
+                assertThat(cluster.sql(node, "SELECT (SELECT count(*) FROM t), n FROM totals")
+                                .get("rows"))
+                        .as("the followers give the cut")
+                        .hasToString("[[63,63]]");
+            }
         }
     }
 

@@ -58,7 +58,8 @@ public final class PieceReader {
     /** The rows stand for exactly the cut. */
     public BatchStream read(Request request, Deadline deadline) {
         Derivation stage = stages.apply(new StageId(request.cut.tableId(), request.storageId));
-        Set<String> failed = new HashSet<>();
+        Set<String> failed =
+                new HashSet<>(parts.node().peers().fanout().lateNodes().silent());
         for (int attempt = 1; stage != null && attempt <= MAX_ATTEMPTS; attempt++) {
             Manifest manifest = stage.state().manifest();
             if (manifest.floorMicros() > request.cut.floors().highest()) {

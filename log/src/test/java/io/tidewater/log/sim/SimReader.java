@@ -7,7 +7,6 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.log.sim.Promises.Invariant;
 import io.tidewater.spi.log.HotRows;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -24,9 +23,9 @@ final class SimReader {
     }
 
     /** Asks any node about any other, since a caller's idea of who leads may be old. */
-    void keepAsking() {
+    void keepAsking(int maxGapMillis) {
         Scheduler scheduler = world.scheduler;
-        scheduler.every(1, scheduler.oneOf(List.of(5, 30, 200)), () -> {
+        scheduler.every(1, maxGapMillis, () -> {
             if (stopped) {
                 return;
             }

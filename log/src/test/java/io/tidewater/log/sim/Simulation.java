@@ -39,7 +39,7 @@ public final class Simulation {
                 .toList();
         PassingProducers passing = new PassingProducers(world);
         SimReader reader = new SimReader(world);
-        reader.keepAsking();
+        reader.keepAsking(scheduler.oneOf(List.of(10, 50, 300)));
         boolean plannedOnly = scheduler.chance(0.1);
         Faults faults = new Faults(world, plannedOnly);
         scheduler.runFor(FAULT_MILLIS);

@@ -19,6 +19,11 @@ class VouchingTest {
     private final SimReader reader = new SimReader(scene.world);
 
     @Test
+    void keepsThePromisesUnderAimedFaults() {
+        VouchingSimulation.SEEDS.runFromProperties(150);
+    }
+
+    @Test
     void followersStandInForAPausedLeaderOfAnEmptyPartition() {
         long position = leader.log().prove(TABLE).getFirst().replicated();
         leader.pause(500);

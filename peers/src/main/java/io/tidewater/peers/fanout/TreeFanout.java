@@ -9,6 +9,7 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.Calls;
 import io.tidewater.spi.node.Fanout;
 import io.tidewater.spi.node.GroupMethod;
+import io.tidewater.spi.node.LateNodes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class TreeFanout implements Fanout {
         void gauge(String name, String help, DoubleSupplier value);
     }
 
+    private final LateNodes lateNodes = new LateNodes();
     private final String self;
     private final Traffic traffic = new Traffic();
     private final Links links;
@@ -60,6 +62,11 @@ public final class TreeFanout implements Fanout {
     @Override
     public boolean isRelay(String nodeId) {
         return tree.isRelay(nodeId);
+    }
+
+    @Override
+    public LateNodes lateNodes() {
+        return lateNodes;
     }
 
     public void publishTo(Gauges metrics) {

@@ -135,6 +135,16 @@ final class ReadPlanner {
         return byNode;
     }
 
+    /** The members without those that are late, unless the hot ranges are too long for a follower. */
+    static Map<String, Member> inTime(Map<String, Member> members, Set<String> late, PositionRanges hot) {
+        if (late.isEmpty() || rowsAtLeast(hot) > MAX_HEDGED_HOT_ROWS) {
+            return members;
+        }
+        Map<String, Member> inTime = new HashMap<>(members);
+        inTime.keySet().removeAll(late);
+        return inTime;
+    }
+
     private static @Nullable String replicaFor(Assignment assignment, Map<String, Member> members, int attempt) {
         if (attempt == 0 && isRunning(members.get(assignment.leader()))) {
             return assignment.leader();

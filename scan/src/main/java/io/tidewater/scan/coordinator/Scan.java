@@ -15,6 +15,7 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.node.LateNodes;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.table.TableDefinition;
@@ -264,7 +265,13 @@ final class Scan {
             return hot.isEmpty() ? Map.of() : Map.of(tools.node().nodeId(), hot);
         }
         ClusterState state = tools.cluster().state();
-        return ReadPlanner.assignHot(hot, state.table(table.id()).assignments(), state.members(), attempt);
+        Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
+        return ReadPlanner.assignHot(
+                hot, state.table(table.id()).assignments(), ReadPlanner.inTime(state.members(), late, hot), attempt);
+    }
+
+    private LateNodes lateNodes() {
+        return tools.node().peers().fanout().lateNodes();
     }
 
     /** Returns only if every file has been read. Hot ranges that could not be read stay in the tiling. */
@@ -282,7 +289,7 @@ final class Scan {
             }
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
-            FileQueue queue = queueOf(unread, avoided, attempt == 0);
+            FileQueue queue = queueOf(unread, attempt == 0 ? lateNodes().silent() : avoided, attempt == 0);
             Wave wave = new Wave(tools, result, rows::add, this::standInFor, (node, task, failure) -> {
                 lastRefusal = failure;
                 // A stand-in that could not fetch a file says more than a first choice that is dead.

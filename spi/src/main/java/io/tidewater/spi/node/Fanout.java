@@ -21,6 +21,9 @@ public interface Fanout {
     /** Every query waits for such a node, so long work is better done on another. */
     boolean isRelay(String nodeId);
 
+    /** What this node's questions have shown of the others. Those who ask keep it up. */
+    LateNodes lateNodes();
+
     /**
      * Gives a future for each node. One fails with the handler's error, with TIMEOUT, or with UNAVAILABLE if its node is dead
      * or frozen. A busy node may take until the deadline. This node's own part goes to the handler unencoded.

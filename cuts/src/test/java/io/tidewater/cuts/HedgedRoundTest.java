@@ -1,0 +1,81 @@
+package io.tidewater.cuts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.node.LateNodes;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class HedgedRoundTest {
+    @AutoClose("shutdownNow")
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    private final LateNodes lateNodes = new LateNodes();
+    private final CompletableFuture<List<Integer>> leader = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> standIns = new CompletableFuture<>();
+    private final BlockingQueue<String> hedged = new LinkedBlockingQueue<>();
+
+    @Test
+    void othersAnswerForALeaderThatIsLateUntilItIsBack() {
+        standIns.complete(true);
+        assertThat(ask().join()).isEmpty();
+        assertThat(hedged).containsExactly("slow");
+        assertThat(lateNodes.late()).containsExactly("slow");
+
+        leader.complete(List.of());
+        assertThat(lateNodes.late()).isEmpty();
+    }
+
+    @Test
+    void theLeaderIsStillAwaitedIfOthersCannotAnswer() throws InterruptedException {
+        standIns.complete(false);
+        CompletableFuture<List<Integer>> rest = ask();
+        hedged.take();
+        assertThat(rest).isNotDone();
+
+        leader.complete(List.of(1));
+        assertThat(rest.join()).containsExactly(1);
+    }
+
+    @Test
+    void aLeaderThatCannotBeReachedFailsOnlyIfTheOthersDo() {
+        leader.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "cut off"));
+        CompletableFuture<List<Integer>> rest = ask();
+        assertThat(rest).isNotDone();
+
+        standIns.complete(false);
+        assertThatThrownBy(rest::join).hasMessageContaining("cut off");
+    }
+
+    @Test
+    void aLeadersFinalErrorStands() {
+        standIns.complete(true);
+        leader.completeExceptionally(new TidewaterException(ErrorCode.POSITION_LOST, "lost"));
+        assertThatThrownBy(ask()::join).hasMessageContaining("lost");
+    }
+
+    private CompletableFuture<List<Integer>> ask() {
+        return new HedgedRound<Integer>(
+                        _ -> Map.of("quick", CompletableFuture.completedFuture(List.of()), "slow", leader),
+                        (node, _) -> {
+                            hedged.add(node);
+                            return standIns;
+                        },
+                        lateNodes,
+                        timer)
+                .ask(Map.of("quick", List.of(0), "slow", List.of(1)))
+                .get("slow");
+    }
+}
