@@ -13,7 +13,7 @@ final class Blocking {
         if (!future.isDone()) {
             requireOwnThread();
         }
-        return Deadline.afterMillis(Long.MAX_VALUE).await(future);
+        return Deadline.awaitWithoutLimit(future);
     }
 
     /** An event loop that waited for an answer would never read it. */

@@ -70,6 +70,12 @@ final class Links {
         }
     }
 
+    /** See {@link Connection#unresponsiveNanos}. */
+    synchronized long unresponsiveNanos(String address, long quietSinceNanos) {
+        Connection connection = connections.get(address);
+        return connection == null ? 0 : connection.unresponsiveNanos(quietSinceNanos);
+    }
+
     /** Closes the connections. Later calls open new ones. */
     void disconnect() {
         List<Connection> open;

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -10,20 +11,23 @@ import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.ClientProtocol;
+import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.WaitRequest;
+import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 
 /** Makes the calls that any node can take: spreads them, avoids nodes that do not answer, and retries. */
@@ -38,6 +42,8 @@ final class Nodes {
     private static final int NODES_FOR_QUICK_CALLS = 4;
 
     private static final int CALLS_BEFORE_MOVING_ON = 32;
+
+    private static final long RELEARN_NANOS = SECONDS.toNanos(10);
 
     /** When a call may be made again. */
     enum Retry {
@@ -56,15 +62,18 @@ final class Nodes {
     private final Links bulk;
     private final NodeHealth health;
     private final Duration timeout;
-    private final CopyOnWriteArrayList<String> addresses;
+    private final AtomicLong relearnNanos = new AtomicLong(System.nanoTime());
     private final AtomicInteger turn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final AtomicInteger quickTurn =
             new AtomicInteger(ThreadLocalRandom.current().nextInt());
     private final Set<Call<?, ?>> unanswered = ConcurrentHashMap.newKeySet();
 
+    /** It only grows. Its order is this client's own, so that clients which use few nodes use different ones. */
+    private volatile List<String> addresses;
+
     Nodes(List<String> seeds, Links links, NodeHealth health, Duration timeout) {
-        this.addresses = new CopyOnWriteArrayList<>(seeds);
+        this.addresses = List.copyOf(seeds);
         this.urgent = links;
         this.bulk = links.separate();
         this.health = health;
@@ -79,9 +88,28 @@ final class Nodes {
         return urgent.loop();
     }
 
-    void learn(List<String> others) {
-        Set<String> known = new HashSet<>(addresses);
-        addresses.addAllAbsent(others.stream().filter(known::add).toList());
+    synchronized void learn(List<String> others) {
+        Set<String> fresh = new HashSet<>(others);
+        addresses.forEach(fresh::remove);
+        List<String> all = new ArrayList<>(addresses);
+        fresh.forEach(address -> all.add(ThreadLocalRandom.current().nextInt(all.size() + 1), address));
+        addresses = List.copyOf(all);
+    }
+
+    /** Goes round so many nodes, with others in place of those that do not answer. Now and then it asks for new ones. */
+    String chooseAmong(int count, int round, long nowNanos) {
+        long dueNanos = relearnNanos.get();
+        if (nowNanos - dueNanos >= 0 && relearnNanos.compareAndSet(dueNanos, nowNanos + RELEARN_NANOS)) {
+            call(ClientProtocol.NODES, _ -> Empty.VALUE, Retry.IMPATIENTLY, Duration.ofNanos(RELEARN_NANOS))
+                    .thenAccept(answer -> learn(List.of(answer.value())));
+        }
+        return answeringFrom(Math.floorMod(round, Math.min(count, addresses.size())));
+    }
+
+    /** A result whose later pages come from the node that gave the first. */
+    QueryResult resultOf(QueryPage first, String address, Duration limit) {
+        return new QueryResult(
+                first, next -> callOnce(address, ClientProtocol.NEXT_PAGE, next, limit.toMillis() + GRACE_MILLIS));
     }
 
     /** Calls with the client's timeout. */
@@ -123,23 +151,34 @@ final class Nodes {
         unanswered.forEach(call -> call.answer.completeExceptionally(closed()));
     }
 
-    private static TidewaterException closed() {
+    static TidewaterException closed() {
         return new TidewaterException(ErrorCode.INVALID_REQUEST, "The client is closed");
     }
 
     private String choose(Retry retry) {
-        int count = addresses.size();
-        int quick = retry == Retry.IMPATIENTLY ? quickTurn.getAndIncrement() : 0;
-        for (int tried = 0; tried < count; tried++) {
-            int index = retry == Retry.IMPATIENTLY
-                    ? quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS + tried
-                    : turn.getAndIncrement();
-            String address = addresses.get(Math.floorMod(index, count));
+        if (retry != Retry.IMPATIENTLY) {
+            return answeringFrom(turn.getAndIncrement());
+        }
+        int quick = quickTurn.getAndIncrement();
+        return answeringFrom(quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS);
+    }
+
+    /** A suspect's share goes to the next few, and not to its neighbour alone. */
+    private String answeringFrom(int index) {
+        List<String> known = addresses;
+        String first = known.get(Math.floorMod(index, known.size()));
+        if (!health.isSuspect(first)) {
+            return first;
+        }
+        int start =
+                Math.floorMod(index, known.size()) + ThreadLocalRandom.current().nextInt(1, NODES_FOR_QUICK_CALLS);
+        for (int tried = 0; tried < known.size(); tried++) {
+            String address = known.get((start + tried) % known.size());
             if (!health.isSuspect(address)) {
                 return address;
             }
         }
-        return addresses.get(ThreadLocalRandom.current().nextInt(count));
+        return known.get(ThreadLocalRandom.current().nextInt(known.size()));
     }
 
     /** Its attempts follow one another, so one thread at a time uses it. */

@@ -13,15 +13,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One SQL statement and how to run it. It never changes: each method returns a copy. */
 public final class Query {
     /** Errs toward "may change something", which only costs a retry. */
-    private static final Pattern CHANGES =
-            Pattern.compile("\\b(insert|create|alter|drop|delete|update)\\b", Pattern.CASE_INSENSITIVE);
+    private static final String[] CHANGES = {"insert", "create", "alter", "drop", "undrop", "delete", "update"};
 
     private final String sql;
     private final List<@Nullable Object> params;
@@ -59,21 +57,21 @@ public final class Query {
     /** The result includes at least the rows of these tokens. */
     public Query after(Token... tokens) {
         Query copy = copy();
-        copy.after = Stream.concat(after.stream(), Stream.of(tokens)).toList();
+        copy.after = plus(after, tokens);
         return copy;
     }
 
     /** The result is read at exactly these cuts, which must cover every table read. */
     public Query at(Token... tokens) {
         Query copy = copy();
-        copy.at = Stream.concat(at.stream(), Stream.of(tokens)).toList();
+        copy.at = plus(at, tokens);
         return copy;
     }
 
     /** The tables of these cuts are read only from there on. */
     public Query since(Token... tokens) {
         Query copy = copy();
-        copy.since = Stream.concat(since.stream(), Stream.of(tokens)).toList();
+        copy.since = plus(since, tokens);
         return copy;
     }
 
@@ -110,7 +108,18 @@ public final class Query {
     }
 
     boolean onlyReads() {
-        return !CHANGES.matcher(sql).find();
+        int start = 0;
+        for (int end = 0; end <= sql.length(); end++) {
+            if (end == sql.length() || !isOfWord(sql.charAt(end))) {
+                for (String word : CHANGES) {
+                    if (word.length() == end - start && sql.regionMatches(true, start, word, 0, word.length())) {
+                        return false;
+                    }
+                }
+                start = end + 1;
+            }
+        }
+        return true;
     }
 
     QueryRequest toRequest(int timeoutMillis) {
@@ -132,6 +141,16 @@ public final class Query {
         copy.level = level;
         copy.timeout = timeout;
         return copy;
+    }
+
+    private static boolean isOfWord(char character) {
+        return character == '_' || Character.isLetterOrDigit(character);
+    }
+
+    private static List<Token> plus(List<Token> tokens, Token[] more) {
+        return tokens.isEmpty()
+                ? List.of(more)
+                : Stream.concat(tokens.stream(), Stream.of(more)).toList();
     }
 
     private static @Nullable Object toWire(@Nullable Object value) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,9 +96,10 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
                     if (batch == null) {
                         return false;
                     }
-                    vectors = IntStream.range(0, batch.columnCount())
-                            .mapToObj(batch::column)
-                            .toList();
+                    vectors = new ArrayList<>(batch.columnCount());
+                    while (vectors.size() < batch.columnCount()) {
+                        vectors.add(batch.column(vectors.size()));
+                    }
                     rowCount = batch.rowCount();
                     row = 0;
                 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Session implements AutoCloseable {
     private final List<Network> networks = new ArrayList<>();
     private final List<Links> writers = new ArrayList<>();
+    private final List<ReadLoop> readers = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
     private final NodeHealth health = new NodeHealth();
     private final Map<Long, Router> routers = new ConcurrentHashMap<>();
@@ -28,14 +30,17 @@ final class Session implements AutoCloseable {
             List<String> addresses,
             Hello hello,
             @Nullable SslContext tls,
-            int writerThreads,
+            int threads,
             long bufferBytes,
             Duration timeout) {
-        for (int thread = 0; thread < writerThreads; thread++) {
+        for (int thread = 0; thread < threads; thread++) {
             writers.add(new Links(newNetwork("tidewater-write", tls), hello, health));
         }
-        // Queries have their own thread, so that decoding a large result delays no acknowledgment.
         nodes = new Nodes(addresses, new Links(newNetwork("tidewater-call", tls), hello, health), health, timeout);
+        // Reads have their own threads, so that decoding a large result delays no acknowledgment.
+        for (int thread = 0; thread < threads; thread++) {
+            readers.add(new ReadLoop(nodes, new Links(newNetwork("tidewater-read", tls), hello, health), health));
+        }
         memory = new MemoryBudget(bufferBytes);
     }
 
@@ -56,6 +61,10 @@ final class Session implements AutoCloseable {
         return writers.get(Math.floorMod(turn.getAndIncrement(), writers.size()));
     }
 
+    ReadLoop anyReader() {
+        return readers.get(ThreadLocalRandom.current().nextInt(readers.size()));
+    }
+
     Router routerFor(TableRoute route) {
         Router router = routers.computeIfAbsent(route.tableId(), _ -> new Router(route, nodes, health));
         router.update(route);
@@ -66,6 +75,7 @@ final class Session implements AutoCloseable {
     public void close() {
         networks.forEach(Network::close);
         nodes.abandonCalls();
+        readers.forEach(ReadLoop::abandon);
     }
 
     private Network newNetwork(String name, @Nullable SslContext tls) {

@@ -66,12 +66,10 @@ public final class TidewaterClient implements AutoCloseable {
     /** A read is retried until its timeout. Any other statement is retried only if it is known to have had no effect. */
     public CompletableFuture<QueryResult> queryAsync(Query query) {
         Duration timeout = query.timeoutOr(nodes.timeout());
-        long pageMillis = timeout.toMillis() + Nodes.GRACE_MILLIS;
-        Nodes.Retry retry = query.onlyReads() ? Nodes.Retry.ALWAYS : Nodes.Retry.IF_REFUSED;
-        return nodes.call(ClientProtocol.QUERY, query::toRequest, retry, timeout)
-                .thenApply(first -> new QueryResult(
-                        first.value(),
-                        next -> nodes.callOnce(first.address(), ClientProtocol.NEXT_PAGE, next, pageMillis)));
+        return query.onlyReads()
+                ? session.anyReader().read(query, timeout)
+                : nodes.call(ClientProtocol.QUERY, query::toRequest, Nodes.Retry.IF_REFUSED, timeout)
+                        .thenApply(first -> nodes.resultOf(first.value(), first.address(), timeout));
     }
 
     /** Waits with the client's timeout. */
@@ -156,7 +154,7 @@ public final class TidewaterClient implements AutoCloseable {
             return this;
         }
 
-        /** How many threads carry writes. The default is 1. */
+        /** How many threads carry writes, and how many carry reads. The default is 1. */
         public Builder threads(int value) {
             require(value > 0, "There must be at least one thread");
             threads = value;

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -36,6 +37,10 @@ final class FakeCluster implements AutoCloseable {
 
     volatile Function<QueryRequest, QueryPage> queries;
     volatile Function<QueryPage.Next, QueryPage> pages;
+    /** Queries are answered once this is done. */
+    volatile CompletableFuture<?> answering = CompletableFuture.completedFuture(null);
+
+    final Set<Integer> readers = ConcurrentHashMap.newKeySet();
     volatile boolean firstNodeHearsNoNews;
     final AtomicInteger misdirectedWrites = new AtomicInteger();
 
@@ -103,7 +108,12 @@ final class FakeCluster implements AutoCloseable {
                 dispatcher,
                 ClientProtocol.STATUS,
                 request -> of(request.producer()).status(request.sequence(), request.generation()));
-        serve(dispatcher, ClientProtocol.QUERY, request -> queries.apply(request));
+        dispatcher.serve(ClientProtocol.QUERY, (request, _) -> {
+            readers.add(node);
+            QueryPage page = queries.apply(request);
+            return answering.thenApply(_ -> page);
+        });
+        serve(dispatcher, ClientProtocol.NODES, _ -> addresses.toArray(String[]::new));
         serve(dispatcher, ClientProtocol.NEXT_PAGE, request -> pages.apply(request));
         dispatcher.serve(ClientProtocol.WAIT, (request, _) -> {
             if (request.stage().equals("durable")) {

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -112,6 +113,57 @@ class QueryTest {
             assertThat(client.query(Query.of("SELECT 1").timeout(Duration.ofHours(1)))
                             .toList())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void aClientThatOnlyReadsLearnsTheOtherNodes() {
+        readFromAllNodes();
+        cluster.kill(0);
+
+        for (int query = 0; query < 6; query++) {
+            assertThat(client.query("SELECT 1").toList()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aReadLeavesAPausedNodeBeforeItsConnectionIsGivenUp() {
+        readFromAllNodes();
+        cluster.pause(0);
+
+        for (int query = 0; query < 6; query++) {
+            assertThat(client.query(Query.of("SELECT 1").timeout(Duration.ofMillis(2_400)))
+                            .toList())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aSlowStatementOnALivingNodeIsNotRepeated() {
+        readFromAllNodes();
+        AtomicInteger attempts = new AtomicInteger();
+        cluster.queries = request -> {
+            attempts.addAndGet(request.sql().contains("slow") ? 1 : 0);
+            return page(0, 0);
+        };
+        cluster.answering = new CompletableFuture<Boolean>().completeOnTimeout(true, 1_500, MILLISECONDS);
+
+        assertThat(client.query("SELECT slow").toList()).hasSize(1);
+        assertThat(attempts).hasValue(1);
+    }
+
+    @Test
+    void onlyWholeWordsMarkAStatementAsAChange() {
+        assertThat(Query.of("SELECT created, drop_count FROM updates").onlyReads())
+                .isTrue();
+        assertThat(Query.of("/* x */Insert\nINTO t VALUES (1)").onlyReads()).isFalse();
+        assertThat(Query.of("UNDROP TABLE t").onlyReads()).isFalse();
+    }
+
+    private void readFromAllNodes() {
+        cluster.queries = _ -> page(0, 0);
+        while (cluster.readers.size() < 3) {
+            client.query("SELECT 1");
         }
     }
 

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** A moment on this process's monotonic clock. It crosses the network as the milliseconds that remain. */
 public record Deadline(long nanos) {
@@ -39,8 +40,17 @@ public record Deadline(long nanos) {
 
     /** Blocks for a result. Every failure is a {@link TidewaterException}. */
     public <T> T await(CompletableFuture<T> future) {
+        return await(future, this);
+    }
+
+    /** Like {@link #await}, for a future that has its own timeout. A virtual thread then needs no timer. */
+    public static <T> T awaitWithoutLimit(CompletableFuture<T> future) {
+        return await(future, null);
+    }
+
+    private static <T> T await(CompletableFuture<T> future, @Nullable Deadline limit) {
         try {
-            return future.get(nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            return limit == null ? future.get() : future.get(limit.nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException | TimeoutException e) {
             throw TidewaterException.from(e);
         } catch (InterruptedException e) {

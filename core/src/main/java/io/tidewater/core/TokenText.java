@@ -23,15 +23,18 @@ import java.util.List;
  */
 final class TokenText {
     private static final int VERSION = 1;
+    private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
     private TokenText() {}
 
-    static String encode(Token token) {
-        boolean hasFloors = token.cuts().stream().anyMatch(cut -> !cut.floors().isEmpty());
-        int cutBytes = token.cuts().stream()
-                .mapToInt(cut -> (32 + 10 * cut.partitionCount())
-                        * (1 + cut.floors().all().size()))
-                .sum();
+    static byte[] toBytes(Token token) {
+        boolean hasFloors = false;
+        int cutBytes = 0;
+        for (Cut cut : token.cuts()) {
+            hasFloors |= !cut.floors().isEmpty();
+            cutBytes +=
+                    (32 + 10 * cut.partitionCount()) * (1 + cut.floors().all().size());
+        }
         ByteBuffer out = ByteBuffer.allocate(16 + 32 * token.marks().size() + cutBytes);
         out.put((byte) VERSION);
         putVarint(out, token.marks().size());
@@ -56,27 +59,41 @@ final class TokenText {
             }
         }
         out.putInt(checksum(out.array(), out.position()));
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(Arrays.copyOf(out.array(), out.position()));
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    static String spell(byte[] bytes) {
+        return BASE64.encodeToString(bytes);
     }
 
     static Token decode(String text) {
         try {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
-            int length = bytes.length - Integer.BYTES;
             // Base64 ignores the spare bits of its last character, so a change there needs its own check.
-            if (length < 1
-                    || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)
-                    || !Base64.getUrlEncoder()
-                            .withoutPadding()
-                            .encodeToString(bytes)
-                            .equals(text)) {
+            if (!spell(bytes).equals(text)) {
+                throw new IllegalArgumentException("its last character is wrong");
+            }
+            return fromBytes(bytes);
+        } catch (IllegalArgumentException e) {
+            throw damaged(e);
+        }
+    }
+
+    static Token fromBytes(byte[] bytes) {
+        try {
+            int length = bytes.length - Integer.BYTES;
+            if (length < 1 || ByteBuffer.wrap(bytes).getInt(length) != checksum(bytes, length)) {
                 throw new IllegalArgumentException("its checksum does not match");
             }
             return read(ByteBuffer.wrap(bytes, 0, length));
         } catch (IllegalArgumentException | BufferUnderflowException e) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_TOKEN, "The token is damaged or cut short; pass it on exactly as received", e);
+            throw damaged(e);
         }
+    }
+
+    private static TidewaterException damaged(RuntimeException cause) {
+        return new TidewaterException(
+                ErrorCode.INVALID_TOKEN, "The token is damaged or cut short; pass it on exactly as received", cause);
     }
 
     private static Token read(ByteBuffer in) {
@@ -98,7 +115,7 @@ final class TokenText {
         if (in.hasRemaining()) {
             cuts.replaceAll(cut -> withFloors(cut, in));
         }
-        return new Token(List.copyOf(marks), List.copyOf(cuts));
+        return new Token(marks, cuts);
     }
 
     private static Cut withFloors(Cut cut, ByteBuffer in) {

@@ -14,8 +14,11 @@ public final class ClientProtocol {
 
     public static final Method<StatusRequest, WriteStatus> STATUS =
             Method.of(3, "status", Method.Lane.CONTROL, StatusRequest.class, WriteStatus.class);
-    public static final Method<QueryRequest, QueryPage> QUERY =
+
+    /** {@link #QUERY} as the clients of releases up to 0.2 send it. */
+    public static final Method<QueryRequest, QueryPage> SMILE_QUERY =
             Method.of(4, "query", Method.Lane.BULK, QueryRequest.class, QueryPage.class);
+
     public static final Method<QueryPage.Next, QueryPage> NEXT_PAGE =
             Method.of(5, "next page", Method.Lane.BULK, QueryPage.Next.class, QueryPage.class);
     public static final Method<WaitRequest, Empty> WAIT =
@@ -24,6 +27,13 @@ public final class ClientProtocol {
             Method.of(7, "watermarks", Method.Lane.CONTROL, Watermarks.Request.class, Watermarks.class);
     public static final Method<Empty, NodeUsage.All> USAGE =
             Method.of(8, "usage", Method.Lane.CONTROL, Empty.class, NodeUsage.All.class);
+
+    public static final Method<QueryRequest, QueryPage> QUERY =
+            new Method<>(20, "query", Method.Lane.BULK, new RequestCodec(), new PageCodec());
+
+    /** The native addresses of the cluster's nodes. */
+    public static final Method<Empty, String[]> NODES =
+            Method.of(21, "nodes", Method.Lane.CONTROL, Empty.class, String[].class);
 
     private ClientProtocol() {}
 }

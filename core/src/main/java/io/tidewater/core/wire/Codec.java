@@ -10,6 +10,17 @@ public interface Codec<T> {
     /** The buffer is released on return, so copy or retain what the message keeps. */
     T decode(ByteBuf in);
 
+    /**
+     * The codec for one connection's answers. One that is made afresh here sees them all, in order, at both ends, so it
+     * may leave out what it has sent before. The sending end may start afresh at any time.
+     */
+    default Codec<T> forAnswers() {
+        return this;
+    }
+
+    /** Sees an answer that nobody waits for any more. */
+    default void passBy(ByteBuf in) {}
+
     /** A codec for a record that is not on the row path. See {@link Records}. */
     static <T> Codec<T> of(Class<T> type) {
         return new Codec<>() {

@@ -40,7 +40,10 @@ public final class Connection implements AutoCloseable {
     /** A connection that has brought nothing for this long while calls time out is given up, so a cut heals fast. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    private record Call<R>(Codec<R> codec, CompletableFuture<R> answer, ScheduledFuture<?> timer, long sentNanos) {
+    /** A look for late calls visits them all, so the next one waits this long for each. */
+    private static final long SWEEP_GAP_NANOS_PER_CALL = 1_000;
+
+    private record Call<R>(String name, Codec<R> codec, CompletableFuture<R> answer, long sentNanos, long endNanos) {
         void complete(ByteBuf payload) {
             try {
                 answer.complete(codec.decode(payload));
@@ -60,9 +63,13 @@ public final class Connection implements AutoCloseable {
     // Owned by the event loop.
     private final IntObjectHashMap<Call<?>> calls = new IntObjectHashMap<>();
     private final List<ByteBuf> beforeHello = new ArrayList<>(0);
+    private final AnswerCodecs codecs = new AnswerCodecs();
     private boolean connected;
     private boolean welcomed;
     private boolean probing;
+    private long probedNanos;
+    private @Nullable ScheduledFuture<?> alarm;
+    private long alarmNanos;
     private long heardNanos = System.nanoTime();
 
     /** Starts to connect. Calls may be made at once. */
@@ -98,9 +105,10 @@ public final class Connection implements AutoCloseable {
                     answer.completeExceptionally(channel.isOpen() ? backedUp() : lost(Outcome.NOT_WRITTEN));
                     return;
                 }
-                ScheduledFuture<?> timer =
-                        channel.eventLoop().schedule(() -> expire(id, method), timeoutMillis, TimeUnit.MILLISECONDS);
-                calls.put(id, new Call<>(method.response(), answer, timer, System.nanoTime()));
+                long nowNanos = System.nanoTime();
+                long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMillis, Integer.MAX_VALUE));
+                calls.put(id, new Call<>(method.name(), codecs.of(method), answer, nowNanos, endNanos));
+                sweepBy(endNanos);
                 write(frame);
             });
         } catch (RuntimeException e) {
@@ -123,6 +131,17 @@ public final class Connection implements AutoCloseable {
         if (channel.isOpen()) {
             channel.eventLoop().execute(this::probe);
         }
+    }
+
+    /**
+     * For how long the other end has owed a sign of life, which is asked for once it has been quiet since the given
+     * time. Only for the connection's event loop.
+     */
+    public long unresponsiveNanos(long quietSinceNanos) {
+        if (heardNanos - quietSinceNanos < 0) {
+            probe();
+        }
+        return probing ? System.nanoTime() - probedNanos : 0;
     }
 
     public boolean isOpen() {
@@ -177,16 +196,51 @@ public final class Connection implements AutoCloseable {
         frame.release();
     }
 
-    private void expire(int id, Method<?, ?> method) {
+    /** One alarm serves all calls. It may come early, so a call that is answered in time costs no timer. */
+    private void sweepBy(long nanos) {
+        if (alarm != null) {
+            if (alarmNanos - nanos <= 0) {
+                return;
+            }
+            alarm.cancel(false);
+        }
+        alarmNanos = nanos;
+        alarm = channel.eventLoop().schedule(this::sweep, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    private void sweep() {
+        alarm = null;
+        long nowNanos = System.nanoTime();
+        long leftNanos = probing ? probedNanos + MAX_SILENCE_NANOS - nowNanos : Long.MAX_VALUE;
+        if (leftNanos <= 0) {
+            channel.close();
+            return;
+        }
+        List<Integer> late = new ArrayList<>();
+        for (var entry : calls.entries()) {
+            long callNanos = entry.value().endNanos() - nowNanos;
+            if (callNanos <= 0) {
+                late.add(entry.key());
+            } else {
+                leftNanos = Math.min(leftNanos, callNanos);
+            }
+        }
+        if (leftNanos != Long.MAX_VALUE) {
+            sweepBy(nowNanos + Math.max(leftNanos, SWEEP_GAP_NANOS_PER_CALL * calls.size()));
+        }
+        late.forEach(this::expire);
+    }
+
+    private void expire(int id) {
         Call<?> call = calls.remove(id);
         if (call == null) {
             return;
         }
         call.answer()
-                .completeExceptionally(Problem.of(
-                                ErrorCode.TIMEOUT, "%s gave no answer to %s in time".formatted(peer(), method.name()))
-                        .withOutcome(Outcome.UNKNOWN)
-                        .toException());
+                .completeExceptionally(
+                        Problem.of(ErrorCode.TIMEOUT, "%s gave no answer to %s in time".formatted(peer(), call.name()))
+                                .withOutcome(Outcome.UNKNOWN)
+                                .toException());
         if (heardNanos - call.sentNanos() < 0) {
             probe();
         }
@@ -194,28 +248,22 @@ public final class Connection implements AutoCloseable {
 
     /** Repeats the greeting's method, which a living server answers at once. */
     private void probe() {
-        if (probing) {
+        if (probing || !channel.isOpen()) {
             return;
         }
         probing = true;
-        long sentNanos = System.nanoTime();
+        probedNanos = System.nanoTime();
         if (welcomed) {
             channel.writeAndFlush(
                     Frames.encode(channel.alloc(), Frames.REQUEST, 0, 0, Hello.METHOD.response(), Empty.VALUE));
         }
-        channel.eventLoop()
-                .schedule(
-                        () -> {
-                            probing = false;
-                            if (heardNanos - sentNanos < 0) {
-                                channel.close();
-                            }
-                        },
-                        MAX_SILENCE_NANOS,
-                        TimeUnit.NANOSECONDS);
+        sweepBy(probedNanos + MAX_SILENCE_NANOS);
     }
 
     private void failAll() {
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
         SslHandler tls = channel.pipeline().get(SslHandler.class);
         if (closeReason == null
                 && connected
@@ -229,7 +277,6 @@ public final class Connection implements AutoCloseable {
         calls.clear();
         closed.complete(null);
         for (Call<?> call : open) {
-            call.timer().cancel(false);
             call.answer().completeExceptionally(lost(welcomed ? Outcome.UNKNOWN : Outcome.NOT_WRITTEN));
         }
     }
@@ -263,18 +310,20 @@ public final class Connection implements AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
             heardNanos = System.nanoTime();
+            probing = false;
             boolean failed = frame.readByte() == Frames.FAILURE;
-            int id = frame.skipBytes(2).readInt();
+            int methodId = frame.readUnsignedShort();
+            int id = frame.readInt();
             if (id == 0) {
                 aboutConnection(failed, frame);
                 return;
             }
             Call<?> call = calls.remove(id);
             if (call == null) {
-                return;
-            }
-            call.timer().cancel(false);
-            if (failed) {
+                if (!failed) {
+                    codecs.passBy(methodId, frame);
+                }
+            } else if (failed) {
                 call.answer().completeExceptionally(Frames.PROBLEM.decode(frame).toException());
             } else {
                 call.complete(frame);

@@ -88,6 +88,7 @@ public final class Dispatcher<C> {
 
     private final class Requests extends SimpleChannelInboundHandler<ByteBuf> {
         private final FrameReader decoder;
+        private final AnswerCodecs codecs = new AnswerCodecs();
         private @Nullable C caller;
         private boolean fromNode;
         private int openRequests;
@@ -194,10 +195,11 @@ public final class Dispatcher<C> {
             ByteBuf frame;
             try {
                 frame = failure == null
-                        ? Frames.encode(context.alloc(), Frames.ANSWER, method.id(), call, method.response(), value)
+                        ? Frames.encode(context.alloc(), Frames.ANSWER, method.id(), call, codecs.of(method), value)
                         : Frames.encode(
                                 context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(failure));
             } catch (RuntimeException e) {
+                codecs.startAfresh(method);
                 frame = Frames.encode(context.alloc(), Frames.FAILURE, method.id(), call, Frames.PROBLEM, describe(e));
             }
             context.writeAndFlush(frame, context.voidPromise());

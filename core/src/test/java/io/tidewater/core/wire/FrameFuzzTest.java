@@ -78,7 +78,7 @@ class FrameFuzzTest {
     void aRequestThatLacksAFieldIsNotDecoded() {
         for (Method<?, ?> method : List.of(
                 ClientProtocol.STATUS,
-                ClientProtocol.QUERY,
+                ClientProtocol.SMILE_QUERY,
                 ClientProtocol.WAIT,
                 ClientProtocol.ROUTE,
                 ClientProtocol.WATERMARKS)) {

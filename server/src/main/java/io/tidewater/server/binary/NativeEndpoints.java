@@ -42,6 +42,11 @@ public final class NativeEndpoints {
                         .byId(request.tableId(), Deadline.afterMillis(request.timeoutMillis()))
                         .thenCompose(table -> services.writes().status(table.definition(), request, caller.access())));
         serve(ClientProtocol.QUERY, this::query);
+        serve(ClientProtocol.SMILE_QUERY, this::query);
+        serve(
+                ClientProtocol.NODES,
+                (_, _) -> CompletableFuture.completedFuture(
+                        routes.addresses(services.cluster().state())));
         serve(ClientProtocol.NEXT_PAGE, (request, _) -> services.workers().query(() -> cursors.next(request)));
         serve(
                 ClientProtocol.WAIT,

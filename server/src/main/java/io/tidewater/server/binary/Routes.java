@@ -24,6 +24,13 @@ final class Routes {
         return route.version() > knownVersion ? route : route.withoutLeaders();
     }
 
+    String[] addresses(ClusterState latest) {
+        return latest.members().values().stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .map(Member::nativeAddress)
+                .toArray(String[]::new);
+    }
+
     private TableRoute describe(TablePlacement table) {
         Map<String, Integer> indexes = new HashMap<>();
         List<String> addresses = new ArrayList<>();

@@ -1,0 +1,177 @@
+package io.tidewater.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.ClientProtocol;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries reads on one event loop, which owns all its state. A read is retried until its deadline. If its node stops
+ * showing signs of life, it goes to another as well, and the first answer counts. A slow statement on a living node is
+ * never repeated. See {@code journal/cheap-interfaces.md}.
+ */
+final class ReadLoop {
+    /** Of one read. If that many nodes seem to stall, the fault is probably at this end. */
+    private static final int MAX_COPIES = 3;
+
+    private static final long MAX_WATCH_NANOS = SECONDS.toNanos(1);
+
+    private final Nodes nodes;
+    private final Links links;
+    private final NodeHealth health;
+    private final ScheduledExecutorService loop;
+    private final ReadPace pace = new ReadPace(System.nanoTime());
+    private final Set<Read> open = new LinkedHashSet<>();
+    private int turn;
+    private @Nullable Future<?> watch;
+    private long watchNanos;
+
+    ReadLoop(Nodes nodes, Links links, NodeHealth health) {
+        this.nodes = nodes;
+        this.links = links;
+        this.health = health;
+        this.loop = links.loop();
+    }
+
+    /** Any thread may call. */
+    CompletableFuture<QueryResult> read(Query query, Duration timeout) {
+        Read read = new Read(query, timeout);
+        try {
+            loop.execute(() -> {
+                open.add(read);
+                read.attempt();
+            });
+        } catch (RejectedExecutionException e) {
+            read.result.completeExceptionally(Nodes.closed());
+        }
+        return read.result;
+    }
+
+    /** Fails the reads that were waiting for a retry when the event loop stopped. */
+    void abandon() {
+        List.copyOf(open).forEach(read -> read.result.completeExceptionally(Nodes.closed()));
+    }
+
+    private void watchWithin(long delayNanos, long nowNanos) {
+        if (watch != null) {
+            if (watchNanos - nowNanos <= 2 * delayNanos) {
+                return;
+            }
+            watch.cancel(false);
+        }
+        watchNanos = nowNanos + delayNanos;
+        watch = loop.schedule(this::lookForStalls, delayNanos, NANOSECONDS);
+    }
+
+    private void lookForStalls() {
+        watch = null;
+        long nowNanos = System.nanoTime();
+        long youngestNanos = Long.MAX_VALUE;
+        for (Read read : open.toArray(Read[]::new)) {
+            youngestNanos = Math.min(youngestNanos, nowNanos - read.sentNanos);
+            read.leaveStalledNode(nowNanos);
+        }
+        if (!open.isEmpty()) {
+            watchWithin(Math.clamp(youngestNanos / 8, pace.patienceNanos(), MAX_WATCH_NANOS), nowNanos);
+        }
+    }
+
+    private final class Read {
+        final CompletableFuture<QueryResult> result = new CompletableFuture<>();
+        private final Query query;
+        private final Duration timeout;
+        private final Deadline deadline;
+        private int copies;
+        private int failures;
+
+        /** Where the latest copy is waiting. */
+        private @Nullable String address;
+
+        private long sentNanos;
+
+        Read(Query query, Duration timeout) {
+            this.query = query;
+            this.timeout = timeout;
+            this.deadline = Deadline.afterMillis(timeout.toMillis());
+        }
+
+        void attempt() {
+            if (result.isDone()) {
+                open.remove(this);
+            } else {
+                sendTo(choose());
+            }
+        }
+
+        void leaveStalledNode(long nowNanos) {
+            long ageNanos = nowNanos - sentNanos;
+            if (address == null
+                    || ageNanos < pace.patienceNanos()
+                    || !pace.isStalled(ageNanos, links.unresponsiveNanos(address, nowNanos - pace.patienceNanos()))) {
+                return;
+            }
+            health.silent(address);
+            if (copies < MAX_COPIES && !deadline.hasPassed()) {
+                String other = choose();
+                if (!health.isSuspect(other)) {
+                    sendTo(other);
+                }
+            }
+        }
+
+        private String choose() {
+            long nowNanos = System.nanoTime();
+            return nodes.chooseAmong(pace.nodesFor(open.size(), nowNanos), turn++, nowNanos);
+        }
+
+        private void sendTo(String node) {
+            long nowNanos = System.nanoTime();
+            int millis = Math.max(1, deadline.remainingMillis());
+            address = node;
+            sentNanos = nowNanos;
+            copies++;
+            watchWithin(pace.patienceNanos(), nowNanos);
+            links.call(node, ClientProtocol.QUERY, query.toRequest(millis), (long) millis + Nodes.GRACE_MILLIS)
+                    .whenComplete((page, failure) -> {
+                        copies--;
+                        if (failure == null) {
+                            pace.answered(System.nanoTime() - nowNanos);
+                            succeed(nodes.resultOf(page, node, timeout));
+                        } else if (node.equals(address)) {
+                            retryOrFail(TidewaterException.from(failure));
+                        }
+                    });
+        }
+
+        private void succeed(QueryResult rows) {
+            address = null;
+            open.remove(this);
+            if (!result.complete(rows)) {
+                rows.close();
+            }
+        }
+
+        private void retryOrFail(TidewaterException failure) {
+            address = null;
+            long delayNanos = Backoff.delayNanos(failure.problem(), failures++, ThreadLocalRandom.current());
+            if (failure.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
+                loop.schedule(this::attempt, delayNanos, NANOSECONDS);
+            } else {
+                open.remove(this);
+                result.completeExceptionally(failure);
+            }
+        }
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidewater.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ReadPaceTest {
+    private static final long MILLI = 1_000_000;
+
+    private final ReadPace pace = new ReadPace(0);
+
+    @Test
+    void readsUseMoreNodesOnlyAsTheyBecomeFrequentOrConcurrent() {
+        for (int read = 0; read < 50; read++) {
+            assertThat(pace.nodesFor(1, read * 200 * MILLI)).isEqualTo(4);
+        }
+        assertThat(pace.nodesFor(30, 10_000 * MILLI)).isEqualTo(30);
+        int nodes = 0;
+        for (int read = 0; read < 30_000; read++) {
+            nodes = pace.nodesFor(1, 10_000 * MILLI + read * MILLI / 10);
+        }
+        assertThat(nodes).isBetween(490, 510);
+    }
+
+    @Test
+    void aStallIsJudgedByUsualReadsAndByTheWorkAlreadyDone() {
+        for (int read = 0; read < 1_000; read++) {
+            pace.answered(read % 10 == 0 ? 300 * MILLI : 10 * MILLI);
+        }
+
+        assertThat(pace.isStalled(40 * MILLI, 15 * MILLI)).isFalse();
+        assertThat(pace.isStalled(40 * MILLI, 25 * MILLI)).isTrue();
+        assertThat(pace.isStalled(5_000 * MILLI, 300 * MILLI)).isFalse();
+    }
+}

@@ -1,0 +1,82 @@
+package io.tidewater.core.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.tidewater.core.Level;
+import io.tidewater.core.Token;
+import io.tidewater.core.wire.Codec;
+import io.tidewater.core.wire.Records;
+import org.jspecify.annotations.Nullable;
+
+/** A query's components in order, as {@link Fields}. Each parameter starts with a letter for its type. */
+final class RequestCodec implements Codec<QueryRequest> {
+    private static final Level[] LEVELS = Level.values();
+    private static final int NO_LEVEL = -1;
+
+    @Override
+    public void encode(QueryRequest request, ByteBuf out) {
+        Fields.writeText(out, request.sql());
+        Fields.<@Nullable Object>writeList(out, request.params(), RequestCodec::writeParameter);
+        Fields.writeList(out, request.after(), RequestCodec::writeToken);
+        Fields.writeList(out, request.at(), RequestCodec::writeToken);
+        out.writeBoolean(request.staleOk()).writeByte(request.level().ordinal()).writeInt(request.timeoutMillis());
+        Fields.writeList(out, request.since(), RequestCodec::writeToken);
+        out.writeByte(request.follow() == null ? NO_LEVEL : request.follow().ordinal());
+    }
+
+    @Override
+    public QueryRequest decode(ByteBuf in) {
+        return new QueryRequest(
+                Fields.readText(in),
+                Fields.<@Nullable Object>readList(in, RequestCodec::readParameter),
+                Fields.readList(in, RequestCodec::readToken),
+                Fields.readList(in, RequestCodec::readToken),
+                in.readBoolean(),
+                LEVELS[in.readByte()],
+                in.readInt(),
+                Fields.readList(in, RequestCodec::readToken),
+                levelOrNull(in.readByte()));
+    }
+
+    private static @Nullable Level levelOrNull(int code) {
+        return code == NO_LEVEL ? null : LEVELS[code];
+    }
+
+    private static void writeToken(ByteBuf out, Token token) {
+        Fields.writeBytes(out, token.bytes());
+    }
+
+    /** It is read at once, so that a damaged one is refused here. */
+    private static Token readToken(ByteBuf in) {
+        Token unread = Token.ofBytes(Fields.readBytes(in));
+        return new Token(unread.marks(), unread.cuts());
+    }
+
+    private static void writeParameter(ByteBuf out, @Nullable Object value) {
+        switch (value) {
+            case null -> out.writeByte('n');
+            case Long _, Integer _ -> out.writeByte('i').writeLong(((Number) value).longValue());
+            case String text -> Fields.writeText(out.writeByte('s'), text);
+            case Double number -> out.writeByte('d').writeDouble(number);
+            default -> Fields.writeBytes(out.writeByte('r'), Records.toBytes(value));
+        }
+    }
+
+    private static @Nullable Object readParameter(ByteBuf in) {
+        return switch (in.readByte()) {
+            case 'n' -> null;
+            case 'i' -> narrowed(in.readLong());
+            case 's' -> Fields.readText(in);
+            case 'd' -> in.readDouble();
+            case 'r' -> Records.fromBytes(Fields.readBytes(in), Object.class);
+            default -> throw new IllegalArgumentException("a parameter has no known type");
+        };
+    }
+
+    /** A whole number has the smallest type that holds it, on every interface. */
+    private static Number narrowed(long number) {
+        if (number == (int) number) {
+            return (int) number;
+        }
+        return number;
+    }
+}
