@@ -110,6 +110,13 @@ PLANNER_BUGS = {
     "partial-cover-counts-as-whole": ("Tiling", "unread = unread.minus(ranges);", "unread = PositionRanges.EMPTY;"),
 }
 
+MIRROR_BUGS = {
+    "mirror-takes-an-earlier-answer": ("Rounds", "ask.round() != round ||", ""),
+    "mirror-adds-rows-twice": ("Rounds", "positions[partitions[index]] != ask.after()[index]", "false"),
+    "mirror-trusts-a-part": ("Rounds", "through != NOT_GIVEN && answer.proved()", "through != NOT_GIVEN"),
+    "mirror-skips-a-partition": ("Rounds", "through != NOT_GIVEN && answer.proved()", "answer.proved()"),
+}
+
 RESTORE_BUGS = {
     "restores-over-other-voters": ("Founding", "found.voters().equals(voters)", "true"),
     "restore-does-not-listen": ("Founding", "claimed && clockMillis.getAsLong() < dueMillis", "false"),
@@ -134,6 +141,7 @@ BUGS = {
         ("control", LEASE_SIMULATION, LEASE_BUGS),
         ("lake", CLUSTER_SIMULATION, COMMITTER_BUGS),
         ("scan", CLUSTER_SIMULATION, PLANNER_BUGS),
+        ("reads", "io.tidewater.reads.mirror.RoundsTest", MIRROR_BUGS),
         ("control", RESTORE_SIMULATION, RESTORE_BUGS),
         ("lake", RESTORE_SIMULATION, SURVIVOR_BUGS),
     ]

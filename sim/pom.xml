@@ -58,7 +58,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-scan</artifactId>
+      <artifactId>tidewater-reads</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -79,11 +79,11 @@ public final class Groups {
         private static final double MAX_DENSE_VALUE = 1L << 60;
 
         /** An entry's number plus one, or 0. At most a quarter are taken. */
-        private int[] slots = new int[1024];
+        private int[] slots = new int[64];
 
-        private long[] words = new long[256];
+        private long[] words = new long[16];
         /** The earlier group, doubled, plus one if the value is null. */
-        private int[] parents = new int[256];
+        private int[] parents = new int[16];
 
         private int size;
 

@@ -15,7 +15,10 @@ public final class BatchBuilder {
     private final List<ColumnBuilder> columns;
 
     public BatchBuilder(List<Column> columns) {
-        this.columns = columns.stream().map(ColumnBuilder::new).toList();
+        this.columns = new ArrayList<>(columns.size());
+        for (Column column : columns) {
+            this.columns.add(new ColumnBuilder(column));
+        }
     }
 
     public ColumnBuilder column(int index) {

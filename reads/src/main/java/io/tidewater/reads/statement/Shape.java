@@ -49,7 +49,7 @@ public final class Shape {
     private Shape(PlainSelect select, List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
         this.table = select.table();
         this.plan = select.plan();
-        this.steps = steps;
+
         this.parameterCount = select.parameterCount();
         this.subject = subject;
         this.topic = Topic.of(subject);
@@ -57,6 +57,9 @@ public final class Shape {
                 .filter(condition -> isOn(condition.column().fieldId(), subject.keyIndex())
                         || isOn(condition.column().fieldId(), subject.timeIndex()))
                 .toList();
+        this.steps = findsJustTheRows(steps)
+                ? steps.stream().filter(step -> !(step instanceof Step.Filter)).toList()
+                : steps;
         this.wantsLatest = endsWithLatest(steps, subject);
     }
 
@@ -133,7 +136,9 @@ public final class Shape {
         long since = Subject.ALWAYS;
         for (ColumnFilter filter : filters) {
             if (isOn(filter.fieldId(), subject.keyIndex()) && !filter.anyOf().isEmpty()) {
-                keys = RowFilter.wordsOf(subject.columns().get(subject.keyIndex()), filter);
+                keys = filter.anyOf().size() == 1 && filter.anyOf().getFirst() instanceof Long key
+                        ? new long[] {key}
+                        : RowFilter.wordsOf(subject.columns().get(subject.keyIndex()), filter);
             } else if (isOn(filter.fieldId(), subject.timeIndex())) {
                 since = Math.max(since, earliest(filter));
             }
@@ -178,6 +183,21 @@ public final class Shape {
             QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut(), List.of(), null);
             return new QueryPage(head, result.count() == 0 ? List.of() : List.of(result.toBatch()), 0);
         }
+    }
+
+    /** Whether the key and the start time, which a mirror goes by, are all that the steps filter on. */
+    private boolean findsJustTheRows(List<Step> all) {
+        int filtered = all.stream()
+                .mapToInt(step ->
+                        step instanceof Step.Filter filter ? filter.conditions().size() : 0)
+                .sum();
+        long starts = narrowing.stream()
+                .filter(condition -> isOn(condition.column().fieldId(), subject.timeIndex())
+                        && (condition.kind() == Conditions.Kind.AT_LEAST || condition.kind() == Conditions.Kind.ABOVE))
+                .count();
+        return filtered == narrowing.size()
+                && filtered == starts + (subject.hasWholeKey() ? 1 : 0)
+                && subject.keyIndex() != subject.timeIndex();
     }
 
     private boolean isOn(int fieldId, int index) {

@@ -15,7 +15,11 @@ public record ColumnFilter(
     public ColumnFilter {
         lower = lower == null ? null : widen(lower);
         upper = upper == null ? null : widen(upper);
-        anyOf = anyOf.stream().map(ColumnFilter::widen).toList();
+        Object[] values = anyOf.toArray();
+        for (int index = 0; index < values.length; index++) {
+            values[index] = widen(values[index]);
+        }
+        anyOf = List.of(values);
     }
 
     /** Small numbers come off the wire as Integer. */

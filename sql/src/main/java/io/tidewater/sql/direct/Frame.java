@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** The rows {@code rows[0..count)} of some columns, in that order. A step may reorder or overwrite {@code rows}. */
 public record Frame(List<Values> columns, int[] rows, int count) implements Columns<RuntimeException> {
@@ -48,18 +47,30 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
     }
 
     Frame project(List<Column> wanted) {
-        return new Frame(wanted.stream().map(this::load).toList(), rows, count);
+        List<Values> picked = new ArrayList<>(wanted.size());
+        for (Column column : wanted) {
+            picked.add(load(column));
+        }
+        return new Frame(picked, rows, count);
     }
 
     Frame slice(int from, int to) {
         return new Frame(columns, Arrays.copyOfRange(rows, from, to), to - from);
     }
 
-    Frame sort(List<Step.SortKey> keys) {
+    /** With {@code firstOnly} it finds the first row, and leaves out the others. */
+    Frame sort(List<Step.SortKey> keys, boolean firstOnly) {
         Comparator<Integer> order = keys.stream()
                 .map(this::orderOf)
                 .reduce(Comparator::thenComparing)
                 .orElseThrow();
+        if (firstOnly && count > 0) {
+            int first = rows[0];
+            for (int index = 1; index < count; index++) {
+                first = order.compare(rows[index], first) < 0 ? rows[index] : first;
+            }
+            return new Frame(columns, new int[] {first}, 1);
+        }
         int[] sorted = Arrays.stream(rows, 0, count)
                 .boxed()
                 .sorted(order)
@@ -70,9 +81,11 @@ public record Frame(List<Values> columns, int[] rows, int count) implements Colu
 
     /** Field IDs count from 0, as in the engine's results. */
     public ColumnBatch toBatch() {
-        BatchBuilder batch = new BatchBuilder(IntStream.range(0, columns.size())
-                .mapToObj(index -> new Column(index, "", columns.get(index).type, true))
-                .toList());
+        List<Column> numbered = new ArrayList<>(columns.size());
+        for (Values values : columns) {
+            numbered.add(new Column(numbered.size(), "", values.type, true));
+        }
+        BatchBuilder batch = new BatchBuilder(numbered);
         for (int index = 0; index < columns.size(); index++) {
             columns.get(index).copyTo(batch.column(index), rows, count);
         }

@@ -16,13 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** A plan's steps with the values of one statement's parameters. One thread uses it, for one pass over the rows. */
 public final class Steps {
     private final List<Function<Frame, @Nullable Frame>> actions = new ArrayList<>();
-    private final boolean needAllRows;
+    private boolean needAllRows;
     private long rowsToSkip;
     private long rowsWanted = Long.MAX_VALUE;
 
-    private Steps(List<Step> steps) {
-        needAllRows = steps.stream().anyMatch(Step::needsAllRows);
-    }
+    private Steps() {}
 
     /**
      * Empty if a value is in any doubt.
@@ -33,8 +31,9 @@ public final class Steps {
             List<Step> steps,
             Arguments arguments,
             Function<List<Conditions.Condition>, Optional<List<ColumnFilter>>> exactFilters) {
-        Steps bound = new Steps(steps);
+        Steps bound = new Steps();
         for (Step step : steps) {
+            bound.needAllRows |= step.needsAllRows();
             boolean isSure = switch (step) {
                 case Step.Filter(var conditions) ->
                     exactFilters
@@ -42,7 +41,9 @@ public final class Steps {
                             .map(filters -> bound.addFilter(conditions, filters))
                             .orElse(false);
                 case Step.Group group -> bound.actions.add(frame -> Grouping.run(group, frame));
-                case Step.Sort(var keys) -> bound.actions.add(frame -> frame.sort(keys));
+                case Step.Sort(var keys) ->
+                    bound.actions.add(frame ->
+                            frame.sort(keys, bound.rowsToSkip + bound.rowsWanted == 1 && isLastToChoose(step, steps)));
                 case Step.Project(var columns) -> bound.actions.add(frame -> frame.project(columns));
                 case Step.Limit(var count, var offset) ->
                     bound.limit(countOf(count, arguments), countOf(offset, arguments));
@@ -77,6 +78,12 @@ public final class Steps {
         rowsToSkip -= from;
         rowsWanted -= count;
         return count == frame.count() ? frame : frame.slice(from, from + count);
+    }
+
+    /** Whether only the limit leaves out or reorders rows after this step. */
+    private static boolean isLastToChoose(Step step, List<Step> steps) {
+        return steps.subList(steps.indexOf(step) + 1, steps.size()).stream()
+                .allMatch(later -> later instanceof Step.Project || later instanceof Step.Limit);
     }
 
     private boolean addFilter(List<Conditions.Condition> conditions, List<ColumnFilter> filters) {

@@ -41,7 +41,10 @@ public final class Arguments {
                         case TimeText time -> time.given();
                         case null, default -> value;
                     });
-            literal(new Expr.Parameter(values.size()));
+            // Making its literal refuses a value that has none.
+            if (!(value instanceof Long || value instanceof Integer || value instanceof String)) {
+                literal(new Expr.Parameter(values.size()));
+            }
         }
         values.add(now.truncatedTo(ChronoUnit.MICROS));
     }

@@ -23,8 +23,8 @@ import java.util.regex.Pattern;
  */
 public final class Constants {
     private static final long MICROS_PER_DAY = 86_400_000_000L;
-    private static final Pattern ISO_TIME = Pattern.compile(
-            "(\\d{4}-\\d\\d-\\d\\d)(?:[T ](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,9})?)?)(?:Z|\\+00(?::00)?)?)?");
+    private static final Pattern ISO_TIME =
+            Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,9})?)?(?:Z|\\+00(?::00)?)?)?");
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern WHOLE_NUMBER = Pattern.compile("-?\\d{1,18}");
     private static final Pattern INTERVAL = Pattern.compile("(\\d{1,6}) (millisecond|second|minute|hour|day)s?");
@@ -161,11 +161,26 @@ public final class Constants {
             return Optional.empty();
         }
         try {
-            LocalTime time = parts.group(2) == null ? LocalTime.MIDNIGHT : LocalTime.parse(parts.group(2));
-            return Optional.of(LocalDate.parse(parts.group(1)).atTime(time).toInstant(ZoneOffset.UTC));
+            // By place, since a formatter takes longer than the rest of a short read does.
+            LocalTime time = text.length() == 10
+                    ? LocalTime.MIDNIGHT
+                    : LocalTime.of(
+                            digits(text, 11, 13),
+                            digits(text, 14, 16),
+                            parts.start(1) < 0 ? 0 : digits(text, 17, 19),
+                            parts.start(2) < 0
+                                    ? 0
+                                    : digits(text, 20, parts.end(2)) * Math.powExact(10, 29 - parts.end(2)));
+            return Optional.of(LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10))
+                    .atTime(time)
+                    .toInstant(ZoneOffset.UTC));
         } catch (DateTimeException _) {
             return Optional.empty();
         }
+    }
+
+    private static int digits(String text, int start, int end) {
+        return Integer.parseInt(text, start, end, 10);
     }
 
     private static long micros(Instant time) {

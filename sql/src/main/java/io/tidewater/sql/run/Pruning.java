@@ -59,18 +59,12 @@ public final class Pruning {
         List<ColumnFilter> filters = new ArrayList<>();
         boolean exact = true;
         for (Condition condition : conditions) {
-            ColumnType type = condition.column().type();
-            List<Object> values =
-                    inJava(condition).or(() -> inEngine(condition)).orElse(List.of());
-            boolean isExact = !values.isEmpty() && values.stream().noneMatch(value -> Constants.isRounded(value, type));
-            if (!values.isEmpty()) {
-                List<Object> bounds = values.stream()
-                        .map(value -> Constants.asFilterValue(value, type).orElseThrow())
-                        .toList();
-                isExact &= !bounds.contains(Long.MAX_VALUE) && !bounds.contains(Long.MIN_VALUE);
-                filters.add(filter(condition, bounds, isExact ? 1 : 0));
+            Bounds bounds = inJava(condition);
+            bounds = bounds == null ? inEngine(condition) : bounds;
+            if (bounds != null) {
+                filters.add(filter(condition, bounds.values, bounds.exact ? 1 : 0));
             }
-            exact &= isExact;
+            exact &= bounds != null && bounds.exact;
         }
         return new Result(filters, exact);
     }
@@ -106,18 +100,20 @@ public final class Pruning {
         return filters;
     }
 
-    private Optional<List<Object>> inJava(Condition condition) {
-        return all(
-                condition.values().stream()
-                        .map(value -> Constants.evaluate(value, arguments))
-                        .toList(),
-                condition.column().type());
+    private @Nullable Bounds inJava(Condition condition) {
+        Bounds bounds = new Bounds(condition.column().type());
+        for (Expr value : condition.values()) {
+            if (!bounds.add(Constants.evaluate(value, arguments).orElse(null))) {
+                return null;
+            }
+        }
+        return bounds;
     }
 
     /** A lone string is read as the column's type. One among several values takes the type that they all share. */
-    private Optional<List<Object>> inEngine(Condition condition) {
+    private @Nullable Bounds inEngine(Condition condition) {
         if (engine == null || condition.values().size() > MAX_ENGINE_VALUES) {
-            return Optional.empty();
+            return null;
         }
         ColumnType type = condition.column().type();
         List<Item> items = new ArrayList<>();
@@ -131,28 +127,46 @@ public final class Pruning {
                     .map(column -> TypeNames.stored(column.sqlType()))
                     .toList();
             ColumnBatch row = result.drain().getFirst();
-            List<Optional<Object>> values = new ArrayList<>();
+            Bounds bounds = new Bounds(type);
             for (int index = 0; index < items.size(); index += 2) {
                 int own = index;
-                values.add(types.get(own)
+                if (!bounds.add(types.get(own)
                         .map(found -> row.column(found.equals(ColumnType.TEXT) && items.size() == 2 ? 1 : own)
-                                .valueAt(0)));
+                                .valueAt(0))
+                        .orElse(null))) {
+                    return null;
+                }
             }
-            return all(values, type);
+            return bounds;
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.INVALID_SQL) {
                 throw e;
             }
             // The query itself will report it, if it ever needs the value.
-            return Optional.empty();
+            return null;
         }
     }
 
-    private static Optional<List<Object>> all(List<Optional<Object>> values, ColumnType type) {
-        return values.stream()
-                        .allMatch(value -> value.flatMap(found -> Constants.asFilterValue(found, type))
-                                .isPresent())
-                ? Optional.of(values.stream().map(Optional::orElseThrow).toList())
-                : Optional.empty();
+    /** One condition's values, as a filter has them. */
+    private static final class Bounds {
+        final List<Object> values = new ArrayList<>(2);
+        boolean exact = true;
+        private final ColumnType type;
+
+        Bounds(ColumnType type) {
+            this.type = type;
+        }
+
+        /** False if the value is in doubt. */
+        boolean add(@Nullable Object value) {
+            Object bound =
+                    value == null ? null : Constants.asFilterValue(value, type).orElse(null);
+            if (value == null || bound == null) {
+                return false;
+            }
+            exact &= !Constants.isRounded(value, type)
+                    && !(bound instanceof Long end && (end == Long.MAX_VALUE || end == Long.MIN_VALUE));
+            return values.add(bound);
+        }
     }
 }

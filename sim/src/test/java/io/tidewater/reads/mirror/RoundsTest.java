@@ -1,0 +1,142 @@
+package io.tidewater.reads.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
+import io.tidewater.spi.cluster.Assignment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The real rounds against replicas that answer late, in part, out of order or never, while leaders move. */
+class RoundsTest {
+    private static final int PARTITIONS = 9;
+    private static final List<String> NODES = List.of("a", "b", "c", "d");
+    private static final long LATE = 40;
+
+    /** A question on its way, and its answer once the node has made it. */
+    private record Message(Rounds.Ask ask, Rounds.@Nullable Answer answer, boolean handled) {}
+
+    /** Runs so many seeds from the first, and prints the first that fails. */
+    static void main(String[] arguments) {
+        long first = Long.parseLong(arguments[0]);
+        for (long seed = first; seed < first + Long.parseLong(arguments[1]); seed++) {
+            try {
+                new Run(seed).run(Set.of());
+            } catch (AssertionError e) {
+                System.out.println("seed " + seed + ": " + e.getMessage().strip());
+                return;
+            }
+        }
+        System.out.println("Every seed passed");
+    }
+
+    @Test
+    void aRoundEndsWithEveryRowThatWasReplicatedBeforeItOnce() {
+        for (long seed = 0; seed < Long.getLong("sim.seeds", 300); seed++) {
+            assertThat(new Run(seed).run(Set.of()))
+                    .as("rounds with seed %d", seed)
+                    .isPositive();
+        }
+    }
+
+    @Test
+    void followersCarryRoundsPastAFrozenLeader() {
+        assertThat(new Run(1).run(Set.of("b"))).isGreaterThan(3);
+    }
+
+    private static final class Run {
+        private final long seed;
+        private final Random random;
+        private final long[] replicated = new long[PARTITIONS];
+        private final long[] held = new long[PARTITIONS];
+        private final Rounds rounds = new Rounds(held);
+        private final List<Message> network = new ArrayList<>();
+        private List<Assignment> assignments;
+        private long[] owed = new long[PARTITIONS];
+        private int ended;
+
+        Run(long seed) {
+            this.seed = seed;
+            random = new Random(seed);
+            assignments = IntStream.range(0, PARTITIONS).mapToObj(this::place).toList();
+        }
+
+        int run(Set<String> frozen) {
+            for (long now = 0; now < 4_000; now++) {
+                replicated[random.nextInt(PARTITIONS)] += random.nextInt(3);
+                if (random.nextInt(200) == 0) {
+                    assignments = new ArrayList<>(assignments);
+                    assignments.set(random.nextInt(PARTITIONS), place(random.nextInt(NODES.size())));
+                }
+                if (!rounds.isOpen()) {
+                    owed = replicated.clone();
+                    rounds.begin(now);
+                } else if (now % LATE == 0) {
+                    rounds.poll();
+                }
+                rounds.due(assignments, now, LATE).stream()
+                        .filter(ask -> !frozen.contains(ask.source().node()))
+                        .forEach(ask -> network.add(new Message(ask, null, false)));
+                assertThat(network).hasSizeLessThanOrEqualTo(NODES.size() * NODES.size());
+                if (!network.isEmpty() && random.nextInt(3) == 0) {
+                    deliver(network.remove(random.nextInt(network.size())));
+                }
+            }
+            return ended;
+        }
+
+        private void deliver(Message message) {
+            Rounds.Ask ask = message.ask();
+            if (!message.handled()) {
+                network.add(new Message(ask, random.nextInt(10) == 0 ? null : answer(ask), true));
+                return;
+            }
+            if (rounds.take(ask, message.answer())) {
+                for (int index = 0; index < ask.partitions().length; index++) {
+                    if (message.answer().through()[index] > ask.after()[index]) {
+                        assertThat(held[ask.partitions()[index]])
+                                .as("rows are added once, seed %d", seed)
+                                .isEqualTo(ask.after()[index]);
+                        held[ask.partitions()[index]] = message.answer().through()[index];
+                    }
+                }
+            }
+            if (!rounds.isOpen()) {
+                ended++;
+                assertThat(rounds.positions())
+                        .as("the cut names the rows, seed %d", seed)
+                        .isEqualTo(held);
+                assertThat(Arrays.compare(new Cut(1, held, 1, Floors.NONE).min(owed), owed))
+                        .as("the cut is fresh, seed %d", seed)
+                        .isZero();
+            }
+        }
+
+        private Rounds.Answer answer(Rounds.Ask ask) {
+            boolean whole = random.nextInt(5) > 0;
+            long[] through = new long[ask.partitions().length];
+            Arrays.setAll(through, index -> {
+                int partition = ask.partitions()[index];
+                if (!assignments.get(partition).leader().equals(ask.source().leader()) || random.nextInt(12) == 0) {
+                    return Rounds.NOT_GIVEN;
+                }
+                return whole ? replicated[partition] : random.nextLong(ask.after()[index], replicated[partition] + 1);
+            });
+            return new Rounds.Answer(through, whole, new byte[0]);
+        }
+
+        private Assignment place(int first) {
+            List<String> replicas = IntStream.range(first, first + 3)
+                    .mapToObj(index -> NODES.get(index % NODES.size()))
+                    .toList();
+            return new Assignment(1, replicas.getFirst(), 1, replicas, replicas);
+        }
+    }
+}
