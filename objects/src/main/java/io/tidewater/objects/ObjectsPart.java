@@ -1,5 +1,6 @@
 package io.tidewater.objects;
 
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.objects.cache.DiskCache;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.objects.s3.StoreSettings;
@@ -32,6 +33,11 @@ public final class ObjectsPart implements AutoCloseable {
             client.close();
             throw e;
         }
+    }
+
+    /** Lets the cache keep second copies on the cluster's other nodes. */
+    public void join(Cluster cluster, String nodeId) {
+        cache.shareWith(cluster, nodeId);
     }
 
     public ObjectStore store() {

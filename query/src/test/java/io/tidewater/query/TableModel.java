@@ -264,7 +264,7 @@ final class TableModel {
     private record Scanned(BatchStream stream) implements Scans.Result {
         @Override
         public ScanStatistics statistics() {
-            return new ScanStatistics(ScanStatistics.Tier.NONE, ScanStatistics.Tier.NONE, 0, 0);
+            return ScanStatistics.NONE;
         }
 
         @Override

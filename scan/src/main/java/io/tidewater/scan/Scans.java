@@ -12,6 +12,9 @@ public interface Scans {
     interface Result extends BatchStream {
         /** What has been read so far. It is whole once the stream has ended. */
         ScanStatistics statistics();
+
+        /** Runs the action, on any thread, once a node that picks rows for this scan has to wait for a file from elsewhere. */
+        default void whenFetching(Runnable action) {}
     }
 
     /** Spreads the work over the cluster. It has begun when this returns. */

@@ -126,6 +126,7 @@ public final class Node implements AutoCloseable {
         control = own(
                 ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
         Cluster cluster = control.cluster();
+        objects.join(cluster, context.nodeId());
         context.background()
                 .nameTablesBy(id -> Optional.ofNullable(cluster.state().tables().get(id))
                         .map(table -> table.definition().name())

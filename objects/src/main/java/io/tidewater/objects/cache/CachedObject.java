@@ -1,5 +1,7 @@
 package io.tidewater.objects.cache;
 
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -148,6 +150,30 @@ final class CachedObject {
             lostBytes += intact ? 0 : lengthOf(block, block + 1);
         }
         return lostBytes;
+    }
+
+    /** Whole blocks for another node, which will trust them. It gives no bytes unless all match their checksums. */
+    byte[] readVerified(long offset, int length) {
+        int first = (int) (offset / BLOCK_BYTES);
+        int end = (int) Math.ceilDiv(offset + length, BLOCK_BYTES);
+        int[] expected;
+        synchronized (this) {
+            if (stored.nextClearBit(first) < end) {
+                return new byte[0];
+            }
+            expected = Arrays.copyOfRange(checksums, first, end);
+        }
+        byte[] bytes = new byte[lengthOf(first, end)];
+        try (RandomAccessFile file = new RandomAccessFile(data.toFile(), "r")) {
+            file.seek(offsetOf(first));
+            file.readFully(bytes);
+        } catch (IOException _) {
+            return new byte[0];
+        }
+        boolean intact = IntStream.range(first, end)
+                .allMatch(block ->
+                        checksum(bytes, lengthOf(first, block), lengthOf(block, block + 1)) == expected[block - first]);
+        return intact ? bytes : new byte[0];
     }
 
     /** Takes a whole file over, unless a reader has begun to fetch the object. */

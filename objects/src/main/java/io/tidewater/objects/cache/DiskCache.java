@@ -1,5 +1,10 @@
 package io.tidewater.objects.cache;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Deadline;
 import io.tidewater.objects.cache.CacheSpace.Slot;
 import io.tidewater.spi.node.MemoryShare;
@@ -45,12 +50,14 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     /** What the caches of all priorities have in common. */
     private record Shared(
-            Path scratch, CacheSpace space, Fetcher fetcher, Threads trimmer, LongAdder hits, LongAdder misses) {}
+            Path scratch, ObjectStore store, CacheSpace space, Fetcher fetcher, Twins twins, Threads trimmer, LongAdder hits, LongAdder misses, LongAdder fetched) {}
 
     private final Shared shared;
     private final Priority priority;
+    private final Runnable beforeWaiting;
 
-    private DiskCache(Shared shared, Priority priority) {
+    private DiskCache(Shared shared, Priority priority, Runnable beforeWaiting) {
+        this.beforeWaiting = beforeWaiting;
         this.shared = shared;
         this.priority = priority;
     }
@@ -93,15 +100,38 @@ public final class DiskCache implements FileCache, AutoCloseable {
                             space::trim);
             LongAdder hits = metrics.counter("cache_hits_total", "Opens that fetched nothing");
             LongAdder misses = metrics.counter("cache_misses_total", "Opens that fetched from the store");
-            return new DiskCache(new Shared(scratch, space, fetcher, trimmer, hits, misses), Priority.URGENT);
+            LongAdder fetched = metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
+            Twins twins = new Twins(context, store, space, fetcher);
+            return new DiskCache(new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched), Priority.URGENT, () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the file cache in " + context.directory(), e);
         }
     }
 
+    /** From now on, recent objects have a second copy on another of the cluster's query nodes. */
+    public void shareWith(Cluster cluster, String self) {
+        shared.twins().serve();
+        cluster.subscribe(state -> shared.twins()
+                .setOthers(state.members().values().stream()
+                        .filter(member -> member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
+                        .map(Member::id)
+                        .filter(node -> !node.equals(self))
+                        .sorted()
+                        .toList()));
+    }
+
+    Twins twins() {
+        return shared.twins();
+    }
+
     @Override
     public FileCache at(Priority other) {
-        return new DiskCache(shared, other);
+        return new DiskCache(shared, other, beforeWaiting);
+    }
+
+    @Override
+    public FileCache beforeWaiting(Runnable action) {
+        return new DiskCache(shared, priority, action);
     }
 
     @Override
@@ -121,7 +151,20 @@ public final class DiskCache implements FileCache, AutoCloseable {
         }
         Slot slot = shared.space().lease(key, sizeBytes);
         try {
-            long fetchedBytes = shared.fetcher().ensure(new Fetcher.Demand(key, slot, priority, deadline), blocks);
+            AtomicLong fromStore = new AtomicLong();
+            Fetcher.Source source = (offset, length) -> {
+                byte[] bytes = priority == Priority.URGENT ? shared.twins().borrow(key, sizeBytes, offset, length, deadline) : null;
+                if (bytes == null) {
+                    bytes = download(key, offset, length, deadline);
+                    fromStore.addAndGet(length);
+                }
+                return bytes;
+            };
+            shared.fetcher().ensure(new Fetcher.Demand(key, slot, priority, deadline, source, beforeWaiting), blocks);
+            if (priority == Priority.URGENT) {
+                shared.twins().noteRead(key);
+            }
+            long fetchedBytes = fromStore.get();
             (fetchedBytes == 0 ? shared.hits() : shared.misses()).increment();
             return new SlotLease(shared.space(), slot, fetchedBytes, new AtomicBoolean());
         } catch (RuntimeException e) {
@@ -169,12 +212,25 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     @Override
     public void forget(String key, long sizeBytes) {
-        shared.space().forget(key, sizeBytes);
+        shared.twins().forget(key, sizeBytes);
     }
 
     @Override
     public void close() {
+        shared.twins().close();
         shared.trimmer().close();
+    }
+
+    private byte[] download(String key, long offset, int length, Deadline deadline) {
+        byte[] bytes = shared.store().at(priority).getRange(key, offset, length, deadline);
+        if (bytes.length != length) {
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL,
+                    "Object %s gave %d of %d bytes at offset %d, so it is not of the size recorded for it"
+                            .formatted(key, bytes.length, length, offset));
+        }
+        shared.fetched().add(length);
+        return bytes;
     }
 
     private void tryAdopt(String key, Path file) throws IOException, InterruptedException {
@@ -190,6 +246,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
                 unusedBytes = sizeBytes;
                 if (slot.object().adopt(file, System.nanoTime())) {
                     unusedBytes = 0;
+                    shared.twins().noteWritten(key, sizeBytes);
                 }
             }
         } finally {

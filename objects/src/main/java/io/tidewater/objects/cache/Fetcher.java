@@ -1,5 +1,6 @@
 package io.tidewater.objects.cache;
 
+import java.util.stream.Stream;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
@@ -27,14 +28,19 @@ final class Fetcher {
 
     private static final long RETRY_HINT_MILLIS = 1_000;
 
-    record Demand(String key, Slot slot, Priority priority, Deadline deadline) {}
+    /** Gives exactly the bytes asked for, or throws. */
+    interface Source {
+        byte[] read(long offset, int length);
+    }
+
+    /** @param beforeWaiting runs before the caller waits for bytes from elsewhere, and may throw */
+    record Demand(String key, Slot slot, Priority priority, Deadline deadline, Source source, Runnable beforeWaiting) {}
 
     private final ObjectStore store;
     private final CacheSpace space;
     private final long trustNanos;
     private final Semaphore urgentHeap;
     private final Semaphore otherHeap;
-    private final LongAdder fetched;
     private final LongAdder damaged;
 
     Fetcher(ObjectStore store, CacheSpace space, long heapBytes, long trustMillis, Metrics metrics) {
@@ -44,14 +50,11 @@ final class Fetcher {
         // Two budgets, so that a compaction held back by the store's policy cannot hold a query's memory.
         urgentHeap = new Semaphore(Math.clamp(heapBytes * 3 / 4, CachedObject.MAX_RUN_BYTES, 1 << 30), true);
         otherHeap = new Semaphore(Math.clamp(heapBytes / 4, CachedObject.MAX_RUN_BYTES, 1 << 30), true);
-        fetched = metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
         damaged = metrics.counter("cache_damaged_bytes_total", "Cached bytes that failed their checksum");
     }
 
-    /** Returns how many bytes this call fetched. */
-    long ensure(Demand demand, BitSet blocks) {
+    void ensure(Demand demand, BitSet blocks) {
         CachedObject object = demand.slot().object();
-        long fetchedBytes = 0;
         // One moment for the whole call, so that trust cannot age out between its rounds.
         long nowNanos = System.nanoTime();
         while (true) {
@@ -62,17 +65,17 @@ final class Fetcher {
                 throw diskFailure(e);
             }
             if (work.isEmpty()) {
-                return fetchedBytes;
+                return;
             }
             for (Run run : work.own()) {
                 // The run holds a lease of its own, since it may outlast a caller that has given up.
                 space.retain(demand.slot());
                 Thread.startVirtualThread(() -> carryOut(demand, run));
             }
-            for (Run run : work.own()) {
-                await(demand, run.done());
-                fetchedBytes += run.stored() ? 0 : object.lengthOf(run.first(), run.end());
+            if (!Stream.concat(work.own().stream(), work.others().stream()).allMatch(Run::stored)) {
+                demand.beforeWaiting().run();
             }
+            work.own().forEach(run -> await(demand, run.done()));
             // Another's run may have failed for its own deadline. The next round then claims its blocks.
             work.others().forEach(run -> await(demand, run.done().exceptionally(_ -> null)));
         }
@@ -114,7 +117,7 @@ final class Fetcher {
         acquire(heap, length, demand);
         try {
             // Room is made after the download, so that reads which fail in an outage evict nothing.
-            keep(demand, run, download(demand, object.offsetOf(run.first()), length));
+            keep(demand, run, demand.source().read(object.offsetOf(run.first()), length));
         } finally {
             heap.release(length);
         }
@@ -142,18 +145,6 @@ final class Fetcher {
                 throw tooSlow(demand);
             }
         }
-    }
-
-    private byte[] download(Demand demand, long offset, int length) {
-        byte[] bytes = store.at(demand.priority()).getRange(demand.key(), offset, length, demand.deadline());
-        if (bytes.length != length) {
-            throw new TidewaterException(
-                    ErrorCode.INTERNAL,
-                    "Object %s gave %d of %d bytes at offset %d, so it is not of the size recorded for it"
-                            .formatted(demand.key(), bytes.length, length, offset));
-        }
-        fetched.add(length);
-        return bytes;
     }
 
     private static void await(Demand demand, CompletableFuture<Void> done) {

@@ -32,6 +32,10 @@ final class HealthMonitor {
         return down;
     }
 
+    synchronized boolean isSlow() {
+        return health.isSlow(System.nanoTime());
+    }
+
     String lastFailure() {
         return lastFailure;
     }

@@ -14,6 +14,9 @@ final class StoreHealth {
     private static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private boolean everDoubted;
     private boolean inDoubt;
     private long doubtSinceNanos;
     private long heardNanos;
@@ -27,6 +30,7 @@ final class StoreHealth {
     void stalled(long nowNanos) {
         if (!inDoubt) {
             inDoubt = true;
+            everDoubted = true;
             doubtSinceNanos = nowNanos;
             heardNanos = nowNanos;
         }
@@ -46,6 +50,11 @@ final class StoreHealth {
 
     boolean isInDoubt() {
         return inDoubt;
+    }
+
+    /** Whether it is in doubt, or has lately come into doubt. */
+    boolean isSlow(long nowNanos) {
+        return inDoubt || (everDoubted && nowNanos - doubtSinceNanos < SLOW_NANOS);
     }
 
     boolean isDown(long nowNanos) {

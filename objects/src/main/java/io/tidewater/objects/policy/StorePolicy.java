@@ -105,6 +105,10 @@ public final class StorePolicy implements AutoCloseable {
         return health.isDown();
     }
 
+    public boolean isSlow() {
+        return health.isSlow();
+    }
+
     /** Blocks for a definite answer, or fails with UNAVAILABLE. */
     public <T> T perform(Request<T> request, Priority priority, Deadline deadline) {
         try {

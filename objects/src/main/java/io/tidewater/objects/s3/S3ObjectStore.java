@@ -106,6 +106,11 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
         return policy.isKnownDown();
     }
 
+    @Override
+    public boolean isSlow() {
+        return policy.isSlow();
+    }
+
     private Optional<Versioned> read(String key, @Nullable String range, int sizeBytes, Deadline deadline) {
         Optional<Versioned> found = perform(Mode.READ, "read " + key, sizeBytes, () -> calls.get(key, range), deadline);
         found.ifPresent(object -> bytesRead.add(object.bytes().length));

@@ -89,6 +89,11 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
         return shards.stream().anyMatch(ObjectStore::isKnownDown);
     }
 
+    @Override
+    public boolean isSlow() {
+        return shards.stream().anyMatch(ObjectStore::isSlow);
+    }
+
     private ObjectStore shardOf(String key) {
         CRC32 hash = new CRC32();
         hash.update(key.getBytes(UTF_8));

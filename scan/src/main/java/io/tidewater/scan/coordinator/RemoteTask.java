@@ -29,6 +29,7 @@ final class RemoteTask {
     private final String node;
     private final Task task;
     private final Deadline deadline;
+    private final long startNanos = System.nanoTime();
     private final CompletableFuture<Started> started = new CompletableFuture<>();
 
     // Guarded by this.
@@ -58,6 +59,10 @@ final class RemoteTask {
 
     String node() {
         return node;
+    }
+
+    long elapsedMicros() {
+        return (System.nanoTime() - startNanos) / 1_000;
     }
 
     /** Runs the action once the first page has come, or the task has failed. */

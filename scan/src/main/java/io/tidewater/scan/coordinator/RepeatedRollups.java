@@ -117,6 +117,11 @@ public final class RepeatedRollups implements Scans {
         }
 
         @Override
+        public void whenFetching(Runnable action) {
+            rest.whenFetching(action);
+        }
+
+        @Override
         public void close() {
             rest.close();
         }

@@ -1,5 +1,6 @@
 package io.tidewater.scan.coordinator;
 
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -37,8 +38,9 @@ final class ScanResult implements Scans.Result {
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
 
     private final AtomicReference<ScanStatistics> statistics =
-            new AtomicReference<>(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0));
+            new AtomicReference<>(ScanStatistics.NONE);
 
+    private final CompletableFuture<Void> fetching = new CompletableFuture<>();
     private volatile boolean failed;
 
     ScanResult(Engine engine, Job job, Deadline deadline) {
@@ -79,6 +81,11 @@ final class ScanResult implements Scans.Result {
     }
 
     @Override
+    public void whenFetching(Runnable action) {
+        fetching.thenRun(action);
+    }
+
+    @Override
     public void close() {
         fail(QueryErrors.cancelled());
     }
@@ -97,12 +104,17 @@ final class ScanResult implements Scans.Result {
         tasks.add(task);
         try {
             check();
-            return task.read(page -> {
+            ScanProtocol.End end = task.read(page -> {
+                if (page.fetching()) {
+                    fetching.complete(null);
+                }
                 if (page.columns() != null) {
                     columns.complete(page.columns());
                 }
                 page.batches().forEach(rows);
             });
+            count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 0, end.longestWait(task.node(), task.elapsedMicros())));
+            return end;
         } catch (RuntimeException e) {
             task.cancel();
             throw e;
@@ -117,15 +129,16 @@ final class ScanResult implements Scans.Result {
     }
 
     void countTask(ScanProtocol.End end) {
-        count(new ScanStatistics(end.hot(), end.cold(), 0, 0));
+        count(new ScanStatistics(end.hot(), end.cold(), 0, 0, Wait.NONE));
     }
 
     void countPlanning(long startNanos) {
-        count(new ScanStatistics(Tier.NONE, Tier.NONE, (System.nanoTime() - startNanos) / 1_000, 0));
+        long micros = (System.nanoTime() - startNanos) / 1_000;
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, micros, 0, new Wait(Wait.Cause.FILE_LIST, "", micros)));
     }
 
     void countReplan() {
-        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1));
+        count(new ScanStatistics(Tier.NONE, Tier.NONE, 0, 1, Wait.NONE));
     }
 
     /** Throws if the scan has failed or been closed. */
@@ -161,6 +174,6 @@ final class ScanResult implements Scans.Result {
                         sum.hot().plus(next.hot()),
                         sum.cold().plus(next.cold()),
                         sum.planMicros() + next.planMicros(),
-                        sum.replans() + next.replans()));
+                        sum.replans() + next.replans(), sum.longest().longer(next.longest())));
     }
 }

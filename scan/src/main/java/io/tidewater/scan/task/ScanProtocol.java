@@ -1,5 +1,7 @@
 package io.tidewater.scan.task;
 
+import io.tidewater.scan.Wait.Cause;
+import io.tidewater.scan.Wait;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -64,14 +66,30 @@ public final class ScanProtocol {
 
     public record Started(long runNumber, Page first) {}
 
-    /** @param columns null until the worker knows them, which it never does if it has no rows */
+    /**
+     * @param columns null until the worker knows them, which it never does if it has no rows
+     * @param fetching whether the task now waits for a file that its node lacks
+     */
     public record Page(
             @Nullable List<ResultColumn> columns,
             List<ColumnBatch> batches,
-            @Nullable End end) {}
+            @Nullable End end, boolean fetching) {
+        public static final Page FETCHING = new Page(null, List.of(), null, true);
+    }
 
-    /** @param covered the hot ranges whose rows have all been read */
-    public record End(PositionRanges covered, Tier hot, Tier cold) {}
+    /**
+     * @param covered the hot ranges whose rows have all been read
+     * @param indexMicros the part of the hot tier's time that went to finding keys
+     */
+    public record End(PositionRanges covered, Tier hot, Tier cold, long indexMicros) {
+        /** The largest part of the time that the task took, as its coordinator saw it. */
+        public Wait longestWait(String node, long elapsedMicros) {
+            return new Wait(Cause.MESSAGES, node, elapsedMicros - hot.micros() - cold.micros())
+                    .longer(new Wait(Cause.KEY_INDEX, node, indexMicros))
+                    .longer(new Wait(Cause.HOT_ROWS, node, hot.micros() - indexMicros))
+                    .longer(new Wait(cold.fetchedBytes() > 0 ? Cause.STORE : Cause.CACHED_FILES, node, cold.micros()));
+        }
+    }
 
     private static final Codec<List<StoredFile>> FILES = Codecs.listOf(Codecs.of(
             (file, out) -> {
@@ -118,14 +136,16 @@ public final class ScanProtocol {
             Codecs.RANGES.encode(end.covered(), out);
             writeTier(end.hot(), out);
             writeTier(end.cold(), out);
+            out.writeLong(end.indexMicros());
         }
+        out.writeBoolean(page.fetching());
     }
 
     private static Page readPage(ByteBuf in) {
         return new Page(
                 in.readBoolean() ? List.of(Records.fromBytes(Codecs.BYTES.decode(in), ResultColumn[].class)) : null,
                 Codecs.BATCHES.decode(in),
-                in.readBoolean() ? new End(Codecs.RANGES.decode(in), readTier(in), readTier(in)) : null);
+                in.readBoolean() ? new End(Codecs.RANGES.decode(in), readTier(in), readTier(in), in.readLong()) : null, in.readBoolean());
     }
 
     private static void writeTier(Tier tier, ByteBuf out) {

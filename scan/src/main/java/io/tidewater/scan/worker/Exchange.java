@@ -117,9 +117,21 @@ final class Exchange {
     }
 
     void send(ScanProtocol.@Nullable End end) {
-        awaitRequest().complete(new Page(columns, batches, end));
+        awaitRequest().complete(new Page(columns, batches, end, false));
         batches = new ArrayList<>();
         sizeBytes = 0;
+    }
+
+    /** Tells the coordinator, if it is waiting for a page, that this will take a while. Any thread may call. */
+    void sendFetching() {
+        CompletableFuture<Page> request;
+        synchronized (this) {
+            request = asked;
+            asked = null;
+        }
+        if (request != null) {
+            request.complete(Page.FETCHING);
+        }
     }
 
     /** Tells the coordinator why the task failed, as soon as it asks. */

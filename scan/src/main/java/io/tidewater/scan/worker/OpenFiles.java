@@ -65,8 +65,8 @@ final class OpenFiles implements AutoCloseable {
         this.sources = files.stream().map(origin::open).toList();
     }
 
-    static Origin inStore(Shared shared, Deadline deadline) {
-        return new Cached(shared.cache(), deadline);
+    static Origin inStore(Shared shared, Deadline deadline, Runnable beforeWaiting) {
+        return new Cached(shared.cache().beforeWaiting(beforeWaiting), deadline);
     }
 
     /**

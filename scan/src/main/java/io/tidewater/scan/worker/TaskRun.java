@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.FileRead;
@@ -49,6 +50,7 @@ final class TaskRun {
      * What a node's tasks work with.
      *
      * @param maxRollupRows a rollup runs on one thread, so beyond this DuckDB is quicker with its many
+     * @param fetching a permit for each task that may wait for files, so that those cannot take all threads
      */
     record Tools(
             Engine engine,
@@ -58,7 +60,7 @@ final class TaskRun {
             OpenFiles.Shared files,
             KeptRollups rollups,
             long maxRollupRows,
-            Semaphore pinning) {}
+            Semaphore pinning, Semaphore fetching) {}
 
     private final Tools tools;
     private final Task task;
@@ -74,6 +76,8 @@ final class TaskRun {
     private int fragments;
     private long hotRows;
     private long hotBytes;
+    private long indexMicros;
+    private boolean fetching;
 
     TaskRun(Tools tools, Task task, Exchange exchange) {
         this.tools = tools;
@@ -137,22 +141,48 @@ final class TaskRun {
                 hotRows + copied.rows(),
                 microsSince(startNanos));
         Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
-        exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold));
+        exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold, indexMicros));
     }
 
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline()));
+            return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching));
         };
-        return kept == null || task.fileFilter() != null
-                ? read.get()
-                : kept.inTurn(task.files(), exchange.deadline(), read);
+        try {
+            return kept == null || task.fileFilter() != null
+                    ? read.get()
+                    : kept.inTurn(task.files(), exchange.deadline(), read);
+        } finally {
+            endFetching();
+        }
+    }
+
+    /** Files are prepared on several threads. A task for DuckDB says nothing, since it has heavy work still to come. */
+    private synchronized void beforeFetching() {
+        if (!fetching) {
+            if (!tools.fetching().tryAcquire()) {
+                throw QueryErrors.of(ErrorCode.OVERLOADED, "Too many scans are waiting for the object store");
+            }
+            fetching = true;
+            if (picksRows) {
+                exchange.sendFetching();
+            }
+        }
+    }
+
+    private synchronized void endFetching() {
+        if (fetching) {
+            tools.fetching().release();
+        }
     }
 
     private PositionRanges candidatesIn(PositionRanges ranges) {
         if (job.key() != null) {
-            return tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges);
+            long startNanos = System.nanoTime();
+            PositionRanges candidates = tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges);
+            indexMicros = microsSince(startNanos);
+            return candidates;
         }
         return kept == null ? ranges : kept.sendHot(ranges);
     }

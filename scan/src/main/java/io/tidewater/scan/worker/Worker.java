@@ -40,7 +40,8 @@ public final class Worker implements AutoCloseable {
     private static final int ROLLUP_WORTH_CORES = 4;
 
     private static final long MAX_ROLLUP_ROWS = 50_000_000;
-    private static final int MAX_TASKS = 256;
+    private static final int MAX_FETCHING_TASKS = 384;
+    private static final int MAX_TASKS = MAX_FETCHING_TASKS + 128;
 
     final BacklogCopies copies;
     private final TaskRun.Tools tools;
@@ -81,7 +82,7 @@ public final class Worker implements AutoCloseable {
                 files,
                 rollups,
                 maxRollupRows,
-                new Semaphore(Math.max(2, node.cores())));
+                new Semaphore(Math.max(2, node.cores())), new Semaphore(MAX_FETCHING_TASKS));
         node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);

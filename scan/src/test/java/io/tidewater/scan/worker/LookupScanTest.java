@@ -1,5 +1,9 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.scan.Wait;
+import io.tidewater.scan.ScanStatistics;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
@@ -35,6 +39,24 @@ class LookupScanTest extends ScanFixture {
         assertThat(sorted(some)).hasSizeGreaterThan(50);
         assertThat(some.statistics().hot().rows()).isBetween(1L, 100L);
         assertThat(some.statistics().cold().rows()).isBetween(1L, 3 * 4_096L);
+    }
+
+    @Test
+    void aLookupThatWaitsForTheStoreSaysSoAtOnceAndNamesTheNodeAfterwards() {
+        write(10, 300);
+        table.seal("n1");
+        CompletableFuture<Void> told = new CompletableFuture<>();
+        nodes.get(1).cache.announcesWaits = true;
+        nodes.get(1).cache.beforeOpen = () -> soon().await(told);
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        Scans.Result result = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
+        result.whenFetching(() -> told.complete(null));
+
+        assertThat(sorted(result)).isNotEmpty();
+        assertThat(told).isDone();
+        ScanStatistics.Tier slow = new ScanStatistics.Tier(0, 1, 1, 1, 1, 900);
+        assertThat(new ScanProtocol.End(PositionRanges.EMPTY, ScanStatistics.Tier.NONE, slow, 0).longestWait("n1", 1_000))
+                .isEqualTo(new Wait(Wait.Cause.STORE, "n1", 900));
     }
 
     @Test

@@ -24,6 +24,7 @@ final class SparseCache implements FileCache {
     final AtomicInteger leases = new AtomicInteger();
     volatile long capacityBytes = Long.MAX_VALUE;
     volatile boolean storeDown;
+    volatile boolean announcesWaits;
     volatile Set<String> collected = Set.of();
     volatile Runnable beforeOpen = () -> {};
 
@@ -34,6 +35,15 @@ final class SparseCache implements FileCache {
     SparseCache(Path store, Path directory) {
         this.store = store;
         this.directory = directory;
+    }
+
+    /** It runs the action for every task, as if each had to fetch. */
+    @Override
+    public FileCache beforeWaiting(Runnable action) {
+        if (announcesWaits) {
+            action.run();
+        }
+        return this;
     }
 
     @Override

@@ -36,6 +36,11 @@ public interface FileCache {
         return this;
     }
 
+    /** The same cache, whose callers run an action before they wait for bytes that are not on this node. It may throw. */
+    default FileCache beforeWaiting(Runnable action) {
+        return this;
+    }
+
     /** Says that an object is unlikely to be read again, so its copy can go once no lease holds it. */
     default void forget(String key, long sizeBytes) {}
 

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -54,8 +55,12 @@ final class Admission {
         node.metrics().gauge("queries_waiting", "Queries that wait for their turn", this::waitingCount);
     }
 
-    /** Blocks until the query may run. Its place is held until it ends. */
-    void admit(RunningQuery query, boolean isLong) {
+    /**
+     * Blocks until the query may run. Its place is held until it ends.
+     *
+     * @return to be run if the query comes to wait for the store
+     */
+    Runnable admit(RunningQuery query, boolean isLong) {
         Ticket ticket = new Ticket(query, new CompletableFuture<>());
         query.advance(RunningQuery.State.QUEUED);
         if (!offer(ticket, isLong)) {
@@ -80,6 +85,12 @@ final class Admission {
             throw query.reasonOr(RunningQuery.cancelled());
         }
         query.advance(RunningQuery.State.RUNNING);
+        return () -> {
+            synchronized (this) {
+                lanes.noteFetching(ticket);
+            }
+            decide();
+        };
     }
 
     private synchronized void resize(Lanes.Limits limits) {
@@ -87,7 +98,9 @@ final class Admission {
     }
 
     private synchronized boolean offer(Ticket ticket, boolean isLong) {
-        return lanes.offer(ticket, isLong);
+        return isLong
+                ? lanes.offerLong(ticket)
+                : lanes.offerShort(ticket, ticket.query().tables().stream().map(TableDefinition::id).toList());
     }
 
     private synchronized int waitingCount() {

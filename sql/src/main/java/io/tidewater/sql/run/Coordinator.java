@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -189,6 +190,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
     }
 
     private Selects.Planned plan(int start, RunningQuery query) {
+        query.beginStep(Wait.Cause.PLANNING);
         return selects.plan(selects.parse(query.sql(), start, query.deadline()), query);
     }
 

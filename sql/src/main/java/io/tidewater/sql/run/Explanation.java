@@ -86,6 +86,7 @@ final class Explanation {
                                 cold.fetchedBytes(),
                                 millis(cold.micros()),
                                 cold.fragments()));
+        lines.add(indent + "longest wait: " + statistics.longest().describe());
     }
 
     private static String title(Read read) {

@@ -1,5 +1,7 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.ScanStatistics;
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
@@ -54,6 +56,7 @@ final class Inputs {
     private final Pruning pruning;
     private final Map<String, Input> broadcast = new HashMap<>();
     private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
+    private volatile Runnable onFetching = () -> {};
 
     Inputs(
             Engine engine,
@@ -69,6 +72,11 @@ final class Inputs {
         this.snapshot = snapshot;
         this.arguments = arguments;
         this.pruning = new Pruning(engine, arguments, query.deadline());
+    }
+
+    /** For the scans that are opened from now on. */
+    void whenFetching(Runnable action) {
+        onFetching = action;
     }
 
     /** Collects the tables that the plan broadcasts. False if they turn out to be too large. */
@@ -165,14 +173,26 @@ final class Inputs {
     Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
         return () -> {
-            MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned));
+            long startNanos = System.nanoTime();
+            MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned), startNanos);
             if (opened.put(read.input(), stream) == null) {
                 query.hold(
                         read.input(),
-                        input -> Objects.requireNonNull(opened.get(input)).close());
+                        input -> close(read, Objects.requireNonNull(opened.get(input))));
             }
             return stream;
         };
+    }
+
+    private void close(Read read, MeteredStream stream) {
+        query.noteWait(
+                switch (read) {
+                    case Read.Scan _ -> stream.statistics().orElse(ScanStatistics.NONE).longest();
+                    case Read.View _ -> new Wait(Wait.Cause.VIEW, "", stream.micros());
+                    case Read.Search _ -> new Wait(Wait.Cause.SEARCH, "", stream.micros());
+                    case Read.Internal _ -> Wait.NONE;
+                });
+        stream.close();
     }
 
     private BatchStream open(Read read, Pruning.Result pruned) {
@@ -208,10 +228,12 @@ final class Inputs {
                     scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
         }
         Cut cut = snapshot.cut(scan.table().id());
-        return readers.scans()
+        Scans.Result result = readers.scans()
                 .scan(
                         new ScanRequest(cut, snapshot.only(cut.tableId()), scan.fields(), pruned.filters(), fragment),
                         query.deadline());
+        result.whenFetching(onFetching);
+        return result;
     }
 
     /** A search for NULL matches nothing. */

@@ -1,5 +1,7 @@
 package io.tidewater.sql.run;
 
+import java.util.HashMap;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,11 +14,14 @@ import java.util.Set;
 
 /**
  * Decides which queries run. Those that look short have a lane of their own, so long ones never keep them waiting. One
- * that turns out not to be short gives up its place as soon as another needs it, and runs on among a bounded few.
+ * that turns out not to be short gives up its place as soon as another needs it, and runs on among a bounded few. Tables
+ * share the short places evenly, and each has a few in reserve, so trouble with one is not felt by the others.
  *
  * <p>It reads no clock and takes no lock.
  */
 final class Lanes<Q> {
+    private static final int RESERVE_DIVISOR = 4;
+
     /**
      * The lanes' sizes.
      *
@@ -44,11 +49,27 @@ final class Lanes<Q> {
     /** {@code evicted} overstayed in the short lane when too many others had done so, and must end. */
     record Decisions<Q>(List<Q> started, List<Q> evicted) {}
 
+    /** The short queries that read the same tables. */
+    private final class Party {
+        final Object tables;
+        final SequencedSet<Q> waiting = new LinkedHashSet<>();
+        int running;
+
+        Party(Object tables) {
+            this.tables = tables;
+        }
+    }
+
     private Limits limits;
+    /** The one that has gone longest without a start comes first. */
+    private final SequencedMap<Object, Party> parties = new LinkedHashMap<>();
+    /** For the queries that have a short place or wait for one. */
+    private final Map<Q, Party> partyOf = new HashMap<>();
+
     private final SequencedMap<Q, Long> shortSinceMillis = new LinkedHashMap<>();
     private final Set<Q> runningLong = new HashSet<>();
     private final Set<Q> overstayed = new HashSet<>();
-    private final SequencedSet<Q> waitingShort = new LinkedHashSet<>();
+    private final Set<Q> fetching = new HashSet<>();
     private final SequencedSet<Q> waitingLong = new LinkedHashSet<>();
 
     Lanes(Limits limits) {
@@ -59,32 +80,70 @@ final class Lanes<Q> {
         limits = others;
     }
 
-    /** False if the lane's queue is full. */
-    boolean offer(Q query, boolean isLong) {
-        Set<Q> queue = isLong ? waitingLong : waitingShort;
-        return queue.size() < limits.queueLength() && queue.add(query);
+    /** False if the queue is full. */
+    boolean offerLong(Q query) {
+        return waitingLong.size() < limits.queueLength() && waitingLong.add(query);
+    }
+
+    /** False if the queue is full. One that others have filled still takes a few for these tables. */
+    boolean offerShort(Q query, Object tables) {
+        Party party = parties.get(tables);
+        boolean few = party == null || party.waiting.size() < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
+        if (waitingShort() >= limits.queueLength() * (few ? 2L : 1L)) {
+            return false;
+        }
+        party = parties.computeIfAbsent(tables, Party::new);
+        partyOf.put(query, party);
+        return party.waiting.add(query);
+    }
+
+    /** A short query that waits for the store gives up its place, unless as many as may queue have done so. */
+    void noteFetching(Q query) {
+        if (shortSinceMillis.containsKey(query) && fetching.size() < limits.queueLength()) {
+            leaveShortLane(query);
+            fetching.add(query);
+        }
     }
 
     void remove(Q query) {
-        shortSinceMillis.remove(query);
-        List.of(runningLong, overstayed, waitingShort, waitingLong).forEach(set -> set.remove(query));
+        leaveShortLane(query);
+        List.of(runningLong, overstayed, fetching, waitingLong).forEach(set -> set.remove(query));
     }
 
     int waitingCount() {
-        return waitingShort.size() + waitingLong.size();
+        return waitingShort() + waitingLong.size();
     }
 
     Decisions<Q> decide(long nowMillis) {
         Decisions<Q> decisions = new Decisions<>(new ArrayList<>(), new ArrayList<>());
-        while (!waitingShort.isEmpty() && makeShortPlace(nowMillis, decisions.evicted())) {
-            shortSinceMillis.put(waitingShort.getFirst(), nowMillis);
-            decisions.started().add(waitingShort.removeFirst());
+        while (waitingShort() > 0) {
+            Party party = parties.values().stream()
+                    .filter(some -> !some.waiting.isEmpty())
+                    .min(Comparator.comparingInt(some -> some.running))
+                    .orElseThrow();
+            if (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted())) {
+                break;
+            }
+            Q query = party.waiting.removeFirst();
+            party.running++;
+            parties.putLast(party.tables, party);
+            shortSinceMillis.put(query, nowMillis);
+            decisions.started().add(query);
         }
         while (!waitingLong.isEmpty() && runningLong.size() < limits.longPlaces()) {
             runningLong.add(waitingLong.getFirst());
             decisions.started().add(waitingLong.removeFirst());
         }
         return decisions;
+    }
+
+    private int waitingShort() {
+        return partyOf.size() - shortSinceMillis.size();
+    }
+
+    private boolean hasReserve(Party party) {
+        return party.running < Math.ceilDiv(limits.shortPlaces(), RESERVE_DIVISOR)
+                && shortSinceMillis.size() < 2L * limits.shortPlaces();
     }
 
     private boolean makeShortPlace(long nowMillis, List<Q> evicted) {
@@ -95,12 +154,23 @@ final class Lanes<Q> {
         if (nowMillis - oldest.getValue() < limits.shortMillis()) {
             return false;
         }
-        shortSinceMillis.remove(oldest.getKey());
+        leaveShortLane(oldest.getKey());
         if (overstayed.size() < limits.shortPlaces()) {
             overstayed.add(oldest.getKey());
         } else {
             evicted.add(oldest.getKey());
         }
         return true;
+    }
+
+    private void leaveShortLane(Q query) {
+        Party party = partyOf.remove(query);
+        if (party != null) {
+            party.waiting.remove(query);
+            party.running -= shortSinceMillis.remove(query) == null ? 0 : 1;
+            if (party.running == 0 && party.waiting.isEmpty()) {
+                parties.remove(party.tables);
+            }
+        }
     }
 }

@@ -17,13 +17,22 @@ final class MeteredStream implements BatchStream {
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong bytes = new AtomicLong();
 
-    MeteredStream(List<ResultColumn> columns, BatchStream source) {
+    private final long startNanos;
+    private volatile long micros;
+
+    MeteredStream(List<ResultColumn> columns, BatchStream source, long startNanos) {
+        this.startNanos = startNanos;
         this.columns = columns;
         this.source = source;
     }
 
     long rows() {
         return rows.get();
+    }
+
+    /** From its start until it last gave something. */
+    long micros() {
+        return micros;
     }
 
     long bytes() {
@@ -42,6 +51,7 @@ final class MeteredStream implements BatchStream {
     @Override
     public @Nullable ColumnBatch next() {
         ColumnBatch batch = source.next();
+        micros = (System.nanoTime() - startNanos) / 1_000;
         if (batch != null) {
             rows.addAndGet(batch.rowCount());
             bytes.addAndGet(batch.sizeBytes());

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryLog implements AutoCloseable {
     private static final int RECENT_QUERIES = 200;
     private static final long LISTING_GAP_NANOS = 20_000_000;
+    private static final int SLOW_QUERIES = 100;
+    private static final long SLOW_MICROS = 50_000;
     private static final int MAX_SQL_CHARS = 1_000;
     private static final long PEER_TIMEOUT_MILLIS = 2_000;
 
@@ -43,7 +45,8 @@ final class QueryLog implements AutoCloseable {
             long startedMillis,
             long elapsedMicros,
             long rows,
-            @Nullable String error) {}
+            @Nullable String error,
+            @Nullable String waitedFor) {}
 
     record Summaries(String nodeId, List<Summary> queries) {}
 
@@ -57,6 +60,9 @@ final class QueryLog implements AutoCloseable {
     private final Cluster cluster;
     private final Map<String, RunningQuery> running = new ConcurrentHashMap<>();
     private final Deque<Summary> recent = new ArrayDeque<>();
+    /** Slow statements that are no longer among the recent ones. */
+    private final Deque<Summary> slow = new ArrayDeque<>();
+
     private final AtomicLong lastNumber = new AtomicLong();
     private final LongAdder statements;
     private final LongAdder failures;
@@ -117,7 +123,7 @@ final class QueryLog implements AutoCloseable {
         return new ComputedTable(
                 "queries",
                 "query_id TEXT, node_id TEXT, state TEXT, sql TEXT, tables TEXT[], started_at TIMESTAMPTZ,"
-                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT",
+                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT, waited_for TEXT",
                 this::rows);
     }
 
@@ -147,7 +153,7 @@ final class QueryLog implements AutoCloseable {
                                 Instant.ofEpochMilli(query.startedMillis()),
                                 query.elapsedMicros() / 1e3,
                                 query.rows(),
-                                query.error())));
+                                query.error(), query.waitedFor())));
     }
 
     /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
@@ -170,7 +176,8 @@ final class QueryLog implements AutoCloseable {
             doomed.end(RunningQuery.cancelled());
         }
         synchronized (recent) {
-            List<Summary> all = new ArrayList<>(recent);
+            List<Summary> all = new ArrayList<>(slow);
+            all.addAll(recent);
             running.values().forEach(query -> all.add(summarize(query)));
             return new Summaries(node.nodeId(), all);
         }
@@ -180,11 +187,19 @@ final class QueryLog implements AutoCloseable {
         if (query.failure() != null) {
             failures.increment();
         }
+        if (query.elapsedMicros() >= SLOW_MICROS) {
+            node.metrics()
+                    .counter(
+                            "slow_queries_total{waited_for=\"%s\"}".formatted(query.longestWait().cause().label()),
+                            "SQL statements that took over 50 ms, by what they waited for longest")
+                    .increment();
+        }
         synchronized (recent) {
             running.remove(query.id());
             recent.add(summarize(query));
-            if (recent.size() > RECENT_QUERIES) {
-                recent.remove();
+            Summary old = recent.size() > RECENT_QUERIES ? recent.remove() : null;
+            if (old != null && old.waitedFor() != null && slow.add(old) && slow.size() > SLOW_QUERIES) {
+                slow.remove();
             }
         }
     }
@@ -209,7 +224,8 @@ final class QueryLog implements AutoCloseable {
                 query.startedAt().toEpochMilli(),
                 query.elapsedMicros(),
                 query.rows(),
-                failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()));
+                failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()),
+ query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe());
     }
 
     private static String shorten(String text) {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -37,6 +38,9 @@ final class RunningQuery {
     private final AtomicLong rows = new AtomicLong();
     private final Deque<Runnable> releases = new ArrayDeque<>();
 
+    private Wait.Cause step = Wait.Cause.OTHER;
+    private long stepStartMicros;
+    private Wait longest = Wait.NONE;
     private volatile State state = State.PLANNING;
     private volatile List<TableDefinition> tables = List.of();
     private volatile @Nullable TidewaterException failure;
@@ -109,6 +113,27 @@ final class RunningQuery {
 
     void addRows(long count) {
         rows.addAndGet(count);
+    }
+
+    /** Puts the time until the next step down to this cause. Under OTHER, its reads account for the time themselves. */
+    synchronized void beginStep(Wait.Cause cause) {
+        long micros = elapsedMicros();
+        if (step != Wait.Cause.OTHER) {
+            noteWait(new Wait(step, "", micros - stepStartMicros));
+        }
+        step = cause;
+        stepStartMicros = micros;
+    }
+
+    synchronized void noteWait(Wait wait) {
+        longest = longest.longer(wait);
+    }
+
+    /** What it has waited for longest, unless that explains too little of its time. */
+    synchronized Wait longestWait() {
+        long micros = elapsedMicros();
+        Wait known = step == Wait.Cause.OTHER ? longest : longest.longer(new Wait(step, "", micros - stepStartMicros));
+        return known.micros() >= micros / 4 ? known : new Wait(Wait.Cause.OTHER, "", micros);
     }
 
     synchronized void advance(State next) {

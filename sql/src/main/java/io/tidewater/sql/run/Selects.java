@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -86,7 +87,9 @@ final class Selects {
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
             query.addTables(tables);
+            query.beginStep(Wait.Cause.CUT);
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
+            query.beginStep(Wait.Cause.PLANNING);
             sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
             statement = planner.settleTexts(parsed, sources, query.request().params(), arguments, shown, deadline);
             inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
@@ -140,9 +143,13 @@ final class Selects {
         }
 
         private void prepare() {
-            admission.admit(query, isLong());
+            boolean isLong = isLong();
+            query.beginStep(Wait.Cause.TURN);
+            inputs.whenFetching(admission.admit(query, isLong));
+            query.beginStep(Wait.Cause.CUT);
             query.access().requireValid();
             snapshot.renewIfOld();
+            query.beginStep(Wait.Cause.OTHER);
             if (!inputs.collectBroadcast(plan)) {
                 plan = planner.plan(statement, sources, Set.of(), arguments, query.deadline());
             }

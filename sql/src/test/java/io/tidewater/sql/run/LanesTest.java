@@ -21,7 +21,7 @@ class LanesTest {
         assertThat(start("long 1", true, 0)).containsExactly("long 1");
         assertThat(start("long 2", true, 0)).isEmpty();
         assertThat(start("long 3", true, 0)).isEmpty();
-        assertThat(lanes.offer("long 4", true)).isFalse();
+        assertThat(lanes.offerLong("long 4")).isFalse();
 
         assertThat(start("short", false, 0)).containsExactly("short");
 
@@ -41,7 +41,7 @@ class LanesTest {
     void onlyABoundedNumberMayOverstay() {
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offer("quick", false);
+        lanes.offerShort("quick", "t");
 
         assertThat(lanes.decide(2_000)).isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of("slow 2")));
     }
@@ -57,8 +57,32 @@ class LanesTest {
         assertThat(lanes.waitingCount()).isZero();
     }
 
+    @Test
+    void aTableThatFillsThePlacesAndTheQueueDoesNotHoldUpAnother() {
+        List.of("stuck", "waiting 1", "waiting 2").forEach(query -> start(query, false, 0));
+        assertThat(lanes.offerShort("waiting 3", "t")).isFalse();
+
+        assertThat(lanes.offerShort("other 1", "other table")).isTrue();
+        assertThat(lanes.decide(0).started()).containsExactly("other 1");
+        assertThat(lanes.offerShort("other 2", "other table")).isTrue();
+        assertThat(lanes.decide(0).started()).isEmpty();
+        lanes.remove("other 1");
+        assertThat(lanes.decide(0).started()).containsExactly("other 2");
+    }
+
+    @Test
+    void aBoundedNumberWaitForTheStoreWithoutAPlace() {
+        for (String cold : List.of("cold 1", "cold 2", "cold 3")) {
+            assertThat(start(cold, false, 0)).containsExactly(cold);
+            lanes.noteFetching(cold);
+        }
+        assertThat(start("warm", false, 0)).isEmpty();
+        lanes.remove("cold 3");
+        assertThat(lanes.decide(0).started()).containsExactly("warm");
+    }
+
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(lanes.offer(query, isLong)).isTrue();
+        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t")).isTrue();
         return lanes.decide(nowMillis).started();
     }
 }

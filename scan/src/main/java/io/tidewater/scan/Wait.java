@@ -1,0 +1,43 @@
+package io.tidewater.scan;
+
+import java.util.Locale;
+
+/**
+ * One stretch of a query's time, by which a slow one is explained.
+ *
+ * @param node where it was spent, or empty for the coordinator
+ */
+public record Wait(Cause cause, String node, long micros) {
+    public static final Wait NONE = new Wait(Cause.OTHER, "", 0);
+
+    public enum Cause {
+        PLANNING,
+        /** For the leaders' positions, and for the query's tokens. */
+        CUT,
+        /** For a place among the running queries. */
+        TURN,
+        FILE_LIST,
+        /** A task's round trip, less the time for which it ran. */
+        MESSAGES,
+        KEY_INDEX,
+        HOT_ROWS,
+        CACHED_FILES,
+        STORE,
+        VIEW,
+        SEARCH,
+        OTHER;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public Wait longer(Wait other) {
+        return other.micros > micros ? other : this;
+    }
+
+    public String describe() {
+        return String.format(
+                Locale.ROOT, "%s%s, %.1f ms", cause.label(), node.isEmpty() ? "" : " on " + node, micros / 1e3);
+    }
+}
