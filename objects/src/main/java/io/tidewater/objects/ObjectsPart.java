@@ -1,9 +1,9 @@
 package io.tidewater.objects;
 
-import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.objects.cache.DiskCache;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.objects.s3.StoreSettings;
+import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;

@@ -1,12 +1,11 @@
 package io.tidewater.objects.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.tidewater.spi.cluster.Member;
-import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.objects.cache.CacheSpace.Slot;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.apache.commons.io.FileUtils;
@@ -50,7 +50,15 @@ public final class DiskCache implements FileCache, AutoCloseable {
 
     /** What the caches of all priorities have in common. */
     private record Shared(
-            Path scratch, ObjectStore store, CacheSpace space, Fetcher fetcher, Twins twins, Threads trimmer, LongAdder hits, LongAdder misses, LongAdder fetched) {}
+            Path scratch,
+            ObjectStore store,
+            CacheSpace space,
+            Fetcher fetcher,
+            Twins twins,
+            Threads trimmer,
+            LongAdder hits,
+            LongAdder misses,
+            LongAdder fetched) {}
 
     private final Shared shared;
     private final Priority priority;
@@ -100,9 +108,13 @@ public final class DiskCache implements FileCache, AutoCloseable {
                             space::trim);
             LongAdder hits = metrics.counter("cache_hits_total", "Opens that fetched nothing");
             LongAdder misses = metrics.counter("cache_misses_total", "Opens that fetched from the store");
-            LongAdder fetched = metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
+            LongAdder fetched =
+                    metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
             Twins twins = new Twins(context, store, space, fetcher);
-            return new DiskCache(new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched), Priority.URGENT, () -> {});
+            return new DiskCache(
+                    new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched),
+                    Priority.URGENT,
+                    () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the file cache in " + context.directory(), e);
         }
@@ -113,7 +125,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
         shared.twins().serve();
         cluster.subscribe(state -> shared.twins()
                 .setOthers(state.members().values().stream()
-                        .filter(member -> member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
+                        .filter(member ->
+                                member.state().isRunning() && member.roles().contains(Member.Role.QUERY))
                         .map(Member::id)
                         .filter(node -> !node.equals(self))
                         .sorted()
@@ -153,7 +166,9 @@ public final class DiskCache implements FileCache, AutoCloseable {
         try {
             AtomicLong fromStore = new AtomicLong();
             Fetcher.Source source = (offset, length) -> {
-                byte[] bytes = priority == Priority.URGENT ? shared.twins().borrow(key, sizeBytes, offset, length, deadline) : null;
+                byte[] bytes = priority == Priority.URGENT
+                        ? shared.twins().borrow(key, sizeBytes, offset, length, deadline)
+                        : null;
                 if (bytes == null) {
                     bytes = download(key, offset, length, deadline);
                     fromStore.addAndGet(length);

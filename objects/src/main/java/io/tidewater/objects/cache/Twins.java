@@ -203,7 +203,8 @@ final class Twins implements AutoCloseable {
         CompletableFuture<byte[]> answer = peers.call(node, READ, span, READ_MILLIS);
         byte[] bytes = deadline.await(answer);
         if (bytes.length != span.length()) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s has no copy of %s".formatted(node, span.key()));
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "Node %s has no copy of %s".formatted(node, span.key()));
         }
         return bytes;
     }

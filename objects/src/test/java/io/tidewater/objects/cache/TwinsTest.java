@@ -42,7 +42,9 @@ class TwinsTest {
             nodes.put(id, new LoopbackNode(id, Files.createDirectory(directory.resolve(id)), Map.of()));
             caches.put(id, DiskCache.open(nodes.get(id).context(), store));
             caches.get(id).twins().serve();
-            caches.get(id).twins().setOthers(ids.stream().filter(other -> !other.equals(id)).toList());
+            caches.get(id)
+                    .twins()
+                    .setOthers(ids.stream().filter(other -> !other.equals(id)).toList());
         }
         LoopbackNode.introduce(nodes.values());
         new Random(1).nextBytes(content);
@@ -65,7 +67,8 @@ class TwinsTest {
         AtomicInteger waits = new AtomicInteger();
         assertThat(read(caches.get(TWIN).beforeWaiting(waits::incrementAndGet))).isZero();
         assertThat(waits).hasValue(0);
-        assertThat(read(caches.get(THIRD).beforeWaiting(waits::incrementAndGet))).isZero();
+        assertThat(read(caches.get(THIRD).beforeWaiting(waits::incrementAndGet)))
+                .isZero();
         assertThat(waits).hasValue(1);
     }
 
@@ -82,7 +85,8 @@ class TwinsTest {
 
     @Test
     void damagedBytesAreNotLent() throws IOException {
-        try (FileCache.Lease lease = caches.get("a").at(ObjectStore.Priority.BACKGROUND).open(KEY, content.length, soon());
+        try (FileCache.Lease lease =
+                        caches.get("a").at(ObjectStore.Priority.BACKGROUND).open(KEY, content.length, soon());
                 RandomAccessFile file = new RandomAccessFile(lease.path().toFile(), "rw")) {
             file.write(~content[0]);
         }
@@ -135,7 +139,8 @@ class TwinsTest {
     }
 
     private long metric(String node, String name) {
-        return (long) nodes.get(node).context().metrics().all().get(name).value().getAsDouble();
+        return (long)
+                nodes.get(node).context().metrics().all().get(name).value().getAsDouble();
     }
 
     private static Deadline soon() {

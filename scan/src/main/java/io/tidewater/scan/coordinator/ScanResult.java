@@ -1,6 +1,5 @@
 package io.tidewater.scan.coordinator;
 
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -8,6 +7,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchQueue;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -37,8 +37,7 @@ final class ScanResult implements Scans.Result {
     /** Empty if the scan has ended without running a fragment. */
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
 
-    private final AtomicReference<ScanStatistics> statistics =
-            new AtomicReference<>(ScanStatistics.NONE);
+    private final AtomicReference<ScanStatistics> statistics = new AtomicReference<>(ScanStatistics.NONE);
 
     private final CompletableFuture<Void> fetching = new CompletableFuture<>();
     private volatile boolean failed;
@@ -174,6 +173,7 @@ final class ScanResult implements Scans.Result {
                         sum.hot().plus(next.hot()),
                         sum.cold().plus(next.cold()),
                         sum.planMicros() + next.planMicros(),
-                        sum.replans() + next.replans(), sum.longest().longer(next.longest())));
+                        sum.replans() + next.replans(),
+                        sum.longest().longer(next.longest())));
     }
 }

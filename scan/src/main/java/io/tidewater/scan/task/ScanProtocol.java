@@ -1,7 +1,5 @@
 package io.tidewater.scan.task;
 
-import io.tidewater.scan.Wait.Cause;
-import io.tidewater.scan.Wait;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
@@ -11,6 +9,8 @@ import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.core.wire.Records;
 import io.tidewater.scan.ScanStatistics.Tier;
+import io.tidewater.scan.Wait;
+import io.tidewater.scan.Wait.Cause;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import java.util.List;
@@ -73,7 +73,8 @@ public final class ScanProtocol {
     public record Page(
             @Nullable List<ResultColumn> columns,
             List<ColumnBatch> batches,
-            @Nullable End end, boolean fetching) {
+            @Nullable End end,
+            boolean fetching) {
         public static final Page FETCHING = new Page(null, List.of(), null, true);
     }
 
@@ -145,7 +146,8 @@ public final class ScanProtocol {
         return new Page(
                 in.readBoolean() ? List.of(Records.fromBytes(Codecs.BYTES.decode(in), ResultColumn[].class)) : null,
                 Codecs.BATCHES.decode(in),
-                in.readBoolean() ? new End(Codecs.RANGES.decode(in), readTier(in), readTier(in), in.readLong()) : null, in.readBoolean());
+                in.readBoolean() ? new End(Codecs.RANGES.decode(in), readTier(in), readTier(in), in.readLong()) : null,
+                in.readBoolean());
     }
 
     private static void writeTier(Tier tier, ByteBuf out) {

@@ -1,6 +1,5 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.parquet.FileRead;
@@ -12,6 +11,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.ScanStatistics.Tier;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.RangeLookup;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.task.Job;
@@ -60,7 +60,8 @@ final class TaskRun {
             OpenFiles.Shared files,
             KeptRollups rollups,
             long maxRollupRows,
-            Semaphore pinning, Semaphore fetching) {}
+            Semaphore pinning,
+            Semaphore fetching) {}
 
     private final Tools tools;
     private final Task task;
@@ -147,7 +148,10 @@ final class TaskRun {
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            return readFiles(task.files(), task.fileFilter(), OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching));
+            return readFiles(
+                    task.files(),
+                    task.fileFilter(),
+                    OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching));
         };
         try {
             return kept == null || task.fileFilter() != null

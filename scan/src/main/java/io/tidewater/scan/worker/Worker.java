@@ -82,7 +82,8 @@ public final class Worker implements AutoCloseable {
                 files,
                 rollups,
                 maxRollupRows,
-                new Semaphore(Math.max(2, node.cores())), new Semaphore(MAX_FETCHING_TASKS));
+                new Semaphore(Math.max(2, node.cores())),
+                new Semaphore(MAX_FETCHING_TASKS));
         node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);

@@ -1,9 +1,5 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.scan.task.ScanProtocol;
-import io.tidewater.scan.Wait;
-import io.tidewater.scan.ScanStatistics;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
@@ -11,12 +7,16 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +55,8 @@ class LookupScanTest extends ScanFixture {
         assertThat(sorted(result)).isNotEmpty();
         assertThat(told).isDone();
         ScanStatistics.Tier slow = new ScanStatistics.Tier(0, 1, 1, 1, 1, 900);
-        assertThat(new ScanProtocol.End(PositionRanges.EMPTY, ScanStatistics.Tier.NONE, slow, 0).longestWait("n1", 1_000))
+        assertThat(new ScanProtocol.End(PositionRanges.EMPTY, ScanStatistics.Tier.NONE, slow, 0)
+                        .longestWait("n1", 1_000))
                 .isEqualTo(new Wait(Wait.Cause.STORE, "n1", 900));
     }
 

@@ -1,12 +1,12 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -100,7 +100,11 @@ final class Admission {
     private synchronized boolean offer(Ticket ticket, boolean isLong) {
         return isLong
                 ? lanes.offerLong(ticket)
-                : lanes.offerShort(ticket, ticket.query().tables().stream().map(TableDefinition::id).toList());
+                : lanes.offerShort(
+                        ticket,
+                        ticket.query().tables().stream()
+                                .map(TableDefinition::id)
+                                .toList());
     }
 
     private synchronized int waitingCount() {

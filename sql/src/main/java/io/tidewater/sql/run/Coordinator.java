@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -10,6 +9,7 @@ import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;

@@ -1,12 +1,12 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.ScanStatistics;
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
+import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
@@ -176,9 +176,7 @@ final class Inputs {
             long startNanos = System.nanoTime();
             MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned), startNanos);
             if (opened.put(read.input(), stream) == null) {
-                query.hold(
-                        read.input(),
-                        input -> close(read, Objects.requireNonNull(opened.get(input))));
+                query.hold(read.input(), input -> close(read, Objects.requireNonNull(opened.get(input))));
             }
             return stream;
         };
@@ -187,7 +185,8 @@ final class Inputs {
     private void close(Read read, MeteredStream stream) {
         query.noteWait(
                 switch (read) {
-                    case Read.Scan _ -> stream.statistics().orElse(ScanStatistics.NONE).longest();
+                    case Read.Scan _ ->
+                        stream.statistics().orElse(ScanStatistics.NONE).longest();
                     case Read.View _ -> new Wait(Wait.Cause.VIEW, "", stream.micros());
                     case Read.Search _ -> new Wait(Wait.Cause.SEARCH, "", stream.micros());
                     case Read.Internal _ -> Wait.NONE;

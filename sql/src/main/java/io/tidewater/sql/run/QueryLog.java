@@ -153,7 +153,8 @@ final class QueryLog implements AutoCloseable {
                                 Instant.ofEpochMilli(query.startedMillis()),
                                 query.elapsedMicros() / 1e3,
                                 query.rows(),
-                                query.error(), query.waitedFor())));
+                                query.error(),
+                                query.waitedFor())));
     }
 
     /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
@@ -190,7 +191,8 @@ final class QueryLog implements AutoCloseable {
         if (query.elapsedMicros() >= SLOW_MICROS) {
             node.metrics()
                     .counter(
-                            "slow_queries_total{waited_for=\"%s\"}".formatted(query.longestWait().cause().label()),
+                            "slow_queries_total{waited_for=\"%s\"}"
+                                    .formatted(query.longestWait().cause().label()),
                             "SQL statements that took over 50 ms, by what they waited for longest")
                     .increment();
         }
@@ -225,7 +227,7 @@ final class QueryLog implements AutoCloseable {
                 query.elapsedMicros(),
                 query.rows(),
                 failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()),
- query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe());
+                query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe());
     }
 
     private static String shorten(String text) {

@@ -1,10 +1,10 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.scan.Wait;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.table.TableDefinition;
 import java.time.Instant;

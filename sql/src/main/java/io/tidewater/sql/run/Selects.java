@@ -1,7 +1,7 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
+import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;

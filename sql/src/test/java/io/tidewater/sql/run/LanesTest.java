@@ -82,7 +82,8 @@ class LanesTest {
     }
 
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t")).isTrue();
+        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t"))
+                .isTrue();
         return lanes.decide(nowMillis).started();
     }
 }
