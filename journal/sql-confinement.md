@@ -14,6 +14,8 @@ table and CTE gets a generated name. A disagreement is then an error, not a file
 
 ## Huge values
 
+The size checks below were later replaced by [a process of its own](engine-process.md) for DuckDB.
+
 | Option | Result |
 |---|---|
 | Put the call under a CASE that checks its size | Not tried: constant folding would run the inner call anyway |
