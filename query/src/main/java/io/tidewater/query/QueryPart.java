@@ -76,7 +76,7 @@ public final class QueryPart implements AutoCloseable {
                 scans,
                 derived,
                 coordinator,
-                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator));
+                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine));
     }
 
     public SqlService sql() {

@@ -1,6 +1,7 @@
 package io.tidewater.reads;
 
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.reads.mirror.Found;
@@ -10,6 +11,7 @@ import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.statement.Literals;
 import io.tidewater.reads.statement.Shape;
 import io.tidewater.reads.statement.Shapes;
+import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.sql.Access;
@@ -20,6 +22,7 @@ import io.tidewater.sql.run.Coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,8 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
     /** More rows than this are finished on another thread, since all mirrors share one. */
     private static final int INLINE_BYTES = 32 << 10;
 
+    private static final int MAX_FINISHING = 1_024;
+
     private static final CompletableFuture<Optional<QueryPage>> DECLINED =
             CompletableFuture.completedFuture(Optional.empty());
 
@@ -37,12 +42,15 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
     private final Coordinator coordinator;
     private final Threads planners = Threads.platform("short-plan", 1);
     private final Threads finishers;
+    private final Semaphore finishing = new Semaphore(MAX_FINISHING);
+    private final Engine engine;
     private final Shapes shapes;
     private final MirrorService mirrors;
     private final LongAdder answered;
     private final LongAdder declined;
 
-    public MirroredReads(Sources sources, Coordinator coordinator) {
+    public MirroredReads(Sources sources, Coordinator coordinator, Engine engine) {
+        this.engine = engine;
         this.cluster = sources.cluster();
         this.coordinator = coordinator;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
@@ -63,17 +71,21 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
                 || !isShortSelect(request.sql())) {
             return DECLINED;
         }
-        List<@Nullable Object> params = request.params();
         Shape shape = shapes.find(request.sql());
-        if (shape == null) {
-            Literals statement = Literals.extract(request.sql(), params);
-            params = statement.params();
-            shape = shapes.find(statement.sql());
-            if (shape == null) {
-                shapes.consider(statement);
-                return DECLINED;
-            }
+        if (shape != null) {
+            return answer(shape, request.params(), request, access);
         }
+        Literals statement = Literals.extract(request.sql(), request.params());
+        return Optional.ofNullable(shapes.find(statement.sql()))
+                .map(known -> answer(known, statement.params(), request, access))
+                .orElseGet(() -> shapes.consider(statement).thenCompose(_ -> {
+                    Shape planned = shapes.find(statement.sql());
+                    return planned == null ? DECLINED : answer(planned, statement.params(), request, access);
+                }));
+    }
+
+    private CompletableFuture<Optional<QueryPage>> answer(
+            Shape shape, List<@Nullable Object> params, QueryRequest request, Access access) {
         Shape.Bound bound = access.allows(Access.Right.READ, shape.table()) ? bind(shape, params) : null;
         if (bound == null) {
             return DECLINED;
@@ -127,29 +139,35 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
             for (KeyRows rows : found.rows()) {
                 bytes += rows.sizeBytes();
             }
-            if (bytes <= INLINE_BYTES) {
+            if (bytes <= INLINE_BYTES && !bound.needsEngine()) {
                 finish(found);
+            } else if (finishing.tryAcquire()) {
+                finishers.execute(() -> {
+                    finishing.release();
+                    finish(found);
+                });
             } else {
-                finishers.execute(() -> finish(found));
+                decline();
             }
         }
 
         private void finish(Found found) {
             try {
-                QueryPage page = bound.finish(found);
+                QueryPage page = bound.finish(found, engine, request.timeoutMillis());
                 if (page == null) {
                     mirrors.missed(bound.wanted().topic(), bound.since());
                     decline();
                     return;
                 }
+                long rows = 0;
+                for (ColumnBatch batch : page.batches()) {
+                    rows += batch.rowCount();
+                }
                 answered.increment();
-                coordinator.noteAnswered(
-                        request.sql(),
-                        access,
-                        table,
-                        beganNanos,
-                        page.batches().isEmpty() ? 0 : page.batches().getFirst().rowCount());
+                coordinator.noteAnswered(request.sql(), access, table, beganNanos, rows);
                 answer.complete(Optional.of(page));
+            } catch (TidewaterException _) {
+                decline();
             } catch (RuntimeException e) {
                 answer.completeExceptionally(e);
             }

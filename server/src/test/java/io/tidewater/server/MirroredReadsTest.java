@@ -75,6 +75,11 @@ class MirroredReadsTest {
                         "SELECT ts, id FROM %s WHERE k = $1 ORDER BY ts DESC, id LIMIT 2".formatted(table),
                         key.apply(n)),
                 n -> Query.of("SELECT * FROM %s_v WHERE k = $1 AND minute >= $2".formatted(table), key.apply(n), start),
+                n -> Query.of(
+                        "SELECT avg(id), max(upper(note)) FROM %s WHERE k = $1 AND volts > 0.3".formatted(table),
+                        key.apply(n)),
+                n -> Query.of("SELECT minute, wh / n FROM %s_v WHERE k = $1".formatted(table), key.apply(n)),
+                n -> Query.of("SELECT ts FROM %s WHERE k = $1 ORDER BY ts DESC LIMIT 1".formatted(table), key.apply(n)),
                 _ -> Query.of("SELECT minute, sum(n) FROM %s_v GROUP BY 1".formatted(table)));
 
         for (IntFunction<Query> read : reads) {

@@ -111,7 +111,7 @@ final class Demand {
         now.misses = 0;
         before.misses = 0;
         restUntilMillis = nowMillis
-                + Math.min(MAX_REST_MILLIS, (wasTooLarge ? 8 : 1) * FIRST_REST_MILLIS << Math.min(attempts - 1, 16));
+                + Math.min(MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.min(attempts + (wasTooLarge ? 2 : -1), 16));
     }
 
     /** For how long no attempt will be made. */

@@ -220,12 +220,13 @@ final class Mirror {
     private void finish() {
         Objects.requireNonNull(poll).cancel(false);
         usualNanos += (Math.min(System.nanoTime() - beganNanos, lateNanos()) - usualNanos) / 16;
+        Token at = current.isEmpty() ? null : cutNow();
         List<Waiter> answered = current;
         current = new ArrayList<>();
         if (!next.isEmpty()) {
             wantRound();
         }
-        Token at = answered.isEmpty() ? null : cutNow();
+
         for (Waiter waiter : answered) {
             waiter.listener().accept(at == null ? null : find(waiter.wanted(), at));
         }

@@ -64,13 +64,15 @@ public final class MirrorService implements AutoCloseable {
         long untilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(FIND_MILLIS, timeoutMillis / 2));
         loop.execute(() -> {
             Shard shard = shardOf(wanted);
-            boolean ownsAll = shard != null
-                    && shard.topic.equals(wanted.topic())
-                    && shard.owners.contains(sources.node().nodeId());
-            if (mirrors.find(wanted, ownsAll ? shard.owners.size() : 0, untilNanos, listener)) {
+            int owners = shard != null
+                            && shard.topic.equals(wanted.topic())
+                            && shard.owners.contains(sources.node().nodeId())
+                    ? shard.owners.size()
+                    : 0;
+            if (mirrors.find(wanted, owners, untilNanos, listener)) {
                 return;
             }
-            if (shard == null || ownsAll || shard.owners.isEmpty() || System.nanoTime() - shard.restUntilNanos < 0) {
+            if (shard == null || owners > 0 || shard.owners.isEmpty() || System.nanoTime() - shard.restUntilNanos < 0) {
                 listener.accept(null);
             } else {
                 new Errand(shard, new Wanted(shard.topic, wanted.keys(), wanted.since()), listener).askNext();

@@ -37,6 +37,9 @@ final class Mirrors {
     /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
 
+    /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
+    private static final double ASSUMED_SPAN_MILLIS = 300_000;
+
     private static final class Slot {
         final Demand demand = new Demand(Threads.nowMillis());
         final AtomicLong loadedBytes = new AtomicLong();
@@ -139,7 +142,7 @@ final class Mirrors {
             Slot largest = Collections.max(
                     slots.values(),
                     Comparator.<Slot, Boolean>comparing(slot -> slot.building != null)
-                            .thenComparing(Slot::sizeBytes));
+                            .thenComparingLong(Slot::sizeBytes));
             Stream.of(largest.building, largest.serving)
                     .filter(Objects::nonNull)
                     .findFirst()
@@ -234,9 +237,8 @@ final class Mirrors {
         Subject subject = mirror.topic.subject;
         if (subject.viewId() == 0 && mirror.since() != Subject.ALWAYS) {
             double spanMillis = System.currentTimeMillis() - (double) mirror.since() * subject.microsPerTime() / 1_000;
-            // The table may be younger than the span, so only some minutes of it are taken for granted.
-            double expectedBytes =
-                    mirror.pulledBytes() * Math.min(spanMillis, TimeUnit.MINUTES.toMillis(5)) / followedMillis;
+
+            double expectedBytes = mirror.pulledBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
             // An entry's key is kept only once.
             if (expectedBytes * 2 / 3 > maxBytes - usedBytes) {
                 throw tooLarge();

@@ -111,8 +111,6 @@ final class PullServer {
             Caches.getOrCompute(extractors, pull.topic(), () -> new Extractor(pull.topic().layout))
                     .addHot(rows.batches(), pull.since(), entries);
             return new Rounds.Answer(through, covered.equals(wanted), Arrays.copyOf(entries.array, entries.at));
-        } catch (IllegalStateException | ArithmeticException e) {
-            throw new TidewaterException(ErrorCode.TOO_LARGE, "These rows cannot be mirrored: " + e.getMessage(), e);
         }
     }
 

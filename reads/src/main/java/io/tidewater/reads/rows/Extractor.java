@@ -3,6 +3,8 @@ package io.tidewater.reads.rows;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
@@ -146,7 +148,7 @@ public final class Extractor {
         for (int index = 0; step > 1 && index < count; index++) {
             long time = times.words[rows[index]];
             if (time >> 61 != time >> 63) {
-                throw new IllegalStateException("A time is infinite, or nearly");
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "A time is infinite, or nearly");
             }
             // Neighbours nearly always share their bucket, which saves a division.
             if (time < start || time >= start + step) {

@@ -1,12 +1,13 @@
 package io.tidewater.reads.rows;
 
 import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.direct.Grouping;
 import io.tidewater.sql.plan.Step;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -38,6 +39,10 @@ final class Merging {
     }
 
     static Frame run(Step.Group grouping, Frame rows) {
-        return Objects.requireNonNull(Grouping.run(grouping, rows), "A sum is near the limit of its type");
+        Frame grouped = Grouping.run(grouping, rows);
+        if (grouped == null) {
+            throw new TidewaterException(ErrorCode.TOO_LARGE, "A sum is near the limit of its type");
+        }
+        return grouped;
     }
 }

@@ -4,6 +4,8 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.plan.Step;
 import java.util.ArrayList;
@@ -31,6 +33,9 @@ public final class RowsByKey {
     private static final int KEY_BYTES = 48;
 
     private static final int LEAST_MERGED_BYTES = 256;
+
+    /** Merging this much holds up every read for a few milliseconds. */
+    private static final int MOST_MERGED_BYTES = 1 << 20;
 
     private final RowLayout layout;
     private final Step.@Nullable Group merge;
@@ -109,6 +114,9 @@ public final class RowsByKey {
             Bytes fewer = new Bytes();
             for (int row = 0; row < merged.count(); row++) {
                 layout.write(merged.columns(), row, fewer);
+            }
+            if (fewer.at > MOST_MERGED_BYTES) {
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "One group of the view has too many rows");
             }
             replace(mixed, rows, fewer);
         }

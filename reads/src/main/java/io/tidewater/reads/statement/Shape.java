@@ -1,12 +1,20 @@
 package io.tidewater.reads.statement;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.schema.Column;
 import io.tidewater.reads.mirror.Found;
 import io.tidewater.reads.mirror.Topic;
 import io.tidewater.reads.mirror.Wanted;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.engine.Engine;
+import io.tidewater.scan.engine.Input;
+import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.Frame;
@@ -17,10 +25,12 @@ import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Step;
+import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.run.Pruning;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -31,12 +41,20 @@ import org.jspecify.annotations.Nullable;
 public final class Shape {
     private static final int MAX_KEYS = 1_000;
 
+    /** A statement that takes DuckDB longer, or gives more, is no short read and starts again on the general path. */
+    private static final long ENGINE_MILLIS = 500;
+
+    private static final long MAX_RESULT_BYTES = 4 << 20;
+
     /** A statement that wants a key's latest rows looks this far back first. */
     private static final long LATEST_MICROS = TimeUnit.MINUTES.toMicros(5);
 
     private final TableDefinition table;
     private final Plan plan;
-    private final List<Step> steps;
+
+    /** Null if DuckDB must finish the statement. */
+    private final @Nullable List<Step> steps;
+
     private final int parameterCount;
     private final Topic topic;
     private final Subject subject;
@@ -46,7 +64,8 @@ public final class Shape {
 
     private final boolean wantsLatest;
 
-    private Shape(PlainSelect select, List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
+    private Shape(
+            PlainSelect select, @Nullable List<Step> steps, Subject subject, List<Conditions.Condition> conditions) {
         this.table = select.table();
         this.plan = select.plan();
 
@@ -57,17 +76,17 @@ public final class Shape {
                 .filter(condition -> isOn(condition.column().fieldId(), subject.keyIndex())
                         || isOn(condition.column().fieldId(), subject.timeIndex()))
                 .toList();
-        this.steps = findsJustTheRows(steps)
+        this.steps = steps != null && findsJustTheRows(steps)
                 ? steps.stream().filter(step -> !(step instanceof Step.Filter)).toList()
                 : steps;
-        this.wantsLatest = endsWithLatest(steps, subject);
+        this.wantsLatest = steps != null && endsWithLatest(steps, subject);
     }
 
-    /** Empty unless it is a lookup by the table's key, or a read of a view that Java can compute. */
+    /** Empty unless it is a lookup by the table's key, or a read of a view whose partial rows Java can make. */
     public static Optional<Shape> of(PlainSelect select) {
         List<Step> steps = select.plan().steps();
         TableDefinition table = select.table();
-        if (steps == null) {
+        if (select.plan().reads().size() != 1) {
             return Optional.empty();
         }
         return switch (select.plan().reads().getFirst()) {
@@ -127,9 +146,11 @@ public final class Shape {
         Instant now = Instant.now();
         Arguments arguments = new Arguments(params, parameterCount, now);
         Pruning pruning = Pruning.inJava(arguments);
-        Steps bound = Steps.of(steps, arguments, pruning::exactFilters).orElse(null);
+        Steps bound = steps == null
+                ? null
+                : Steps.of(steps, arguments, pruning::exactFilters).orElse(null);
         List<ColumnFilter> filters = pruning.exactFilters(narrowing).orElse(null);
-        if (bound == null || filters == null) {
+        if (filters == null || (bound == null && (steps != null || TextParameters.areIn(params)))) {
             return null;
         }
         long[] keys = {0};
@@ -147,16 +168,18 @@ public final class Shape {
             return null;
         }
         long first = wantsLatest ? Math.max(since, subject.timeOf(now.toEpochMilli() * 1_000 - LATEST_MICROS)) : since;
-        return new Bound(new Wanted(topic, keys, first), since, bound);
+        return new Bound(new Wanted(topic, keys, first), since, bound, arguments);
     }
 
     /** The statement with its values, for one run. */
     public final class Bound {
         private final Wanted wanted;
         private final long since;
-        private final Steps steps;
+        private final @Nullable Steps steps;
+        private final Arguments arguments;
 
-        private Bound(Wanted wanted, long since, Steps steps) {
+        private Bound(Wanted wanted, long since, @Nullable Steps steps, Arguments arguments) {
+            this.arguments = arguments;
             this.wanted = wanted;
             this.since = since;
             this.steps = steps;
@@ -171,17 +194,49 @@ public final class Shape {
             return since;
         }
 
+        /** Whether {@link #finish} blocks. */
+        public boolean needsEngine() {
+            return steps == null;
+        }
+
         /** Null if those rows are not enough to be sure of the answer. */
-        public @Nullable QueryPage finish(Found found) {
+        public @Nullable QueryPage finish(Found found, Engine engine, int timeoutMillis) {
             long floor = subject.timeOf(found.cut().cuts().getFirst().floors().highest());
             Frame rows = topic.layout().read(found.rows(), Math.max(since, found.since()), floor);
-            Frame result = rows == null ? null : steps.apply(rows);
-            // Earlier rows could not push out the latest, once there are as many of those as are wanted.
-            if (result == null || (since < found.since() && steps.wantMore())) {
+            if (rows == null) {
                 return null;
             }
             QueryPage.Head head = new QueryPage.Head(plan.columns(), found.cut(), List.of(), null);
-            return new QueryPage(head, result.count() == 0 ? List.of() : List.of(result.toBatch()), 0);
+            if (steps == null) {
+                return new QueryPage(head, inEngine(rows, engine, timeoutMillis), 0);
+            }
+            Frame result = steps.apply(rows);
+            // Earlier rows could not push out the latest, once there are as many of those as are wanted.
+            return result == null || (since < found.since() && steps.wantMore())
+                    ? null
+                    : new QueryPage(head, batchesOf(result), 0);
+        }
+
+        private List<ColumnBatch> inEngine(Frame rows, Engine engine, int timeoutMillis) {
+            Read read = plan.reads().getFirst();
+            Frame asRead = new Frame(rows.columns().subList(0, read.columns().size()), rows.rows(), rows.count());
+            Statement statement = new Statement(
+                    plan.sql(),
+                    arguments.values(),
+                    Map.of(read.input(), new Input.Batches(read.columns(), batchesOf(asRead))));
+            List<ColumnBatch> result = new ArrayList<>();
+            long bytes = 0;
+            try (BatchStream batches =
+                    engine.run(statement, Deadline.afterMillis(Math.min(ENGINE_MILLIS, timeoutMillis / 2)))) {
+                for (ColumnBatch batch = batches.next(); batch != null; batch = batches.next()) {
+                    result.add(batch);
+                    bytes += batch.sizeBytes();
+                    if (bytes > MAX_RESULT_BYTES) {
+                        throw new TidewaterException(ErrorCode.TOO_LARGE, "The result needs more than one page");
+                    }
+                }
+            }
+            return result;
         }
     }
 
@@ -198,6 +253,10 @@ public final class Shape {
         return filtered == narrowing.size()
                 && filtered == starts + (subject.hasWholeKey() ? 1 : 0)
                 && subject.keyIndex() != subject.timeIndex();
+    }
+
+    private static List<ColumnBatch> batchesOf(Frame rows) {
+        return rows.count() == 0 ? List.of() : List.of(rows.toBatch());
     }
 
     private boolean isOn(int fieldId, int index) {

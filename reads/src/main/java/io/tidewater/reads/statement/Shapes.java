@@ -5,17 +5,18 @@ import io.tidewater.core.Deadline;
 import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.task.Threads;
 import io.tidewater.sql.plan.PlainSelect;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Remembers which statements a mirror can answer. One is planned in the background when it comes a second time. */
+/** Remembers which statements a mirror can answer. Those that come while one is being planned wait for that. */
 public final class Shapes {
     private static final int MAX_SHAPES = 2_048;
-    private static final long PLAN_MILLIS = 10_000;
+    private static final long PLAN_MILLIS = 2_000;
 
     /** A statement that had no shape is looked at again after this long, since its table may have changed. */
     private static final long RETRY_MILLIS = 10_000;
@@ -25,15 +26,20 @@ public final class Shapes {
         Optional<PlainSelect> plan(String sql, List<@Nullable Object> params, Deadline deadline);
     }
 
-    private record Known(@Nullable Shape shape, Deadline retry) {}
+    /** In a larger cluster, the general path costs more than planning a statement in vain does. */
+    private static final int PATIENT_NODES = 8;
+
+    private static final CompletableFuture<Optional<Shape>> NONE = CompletableFuture.completedFuture(Optional.empty());
+
+    private record Known(CompletableFuture<Optional<Shape>> shape, Deadline retry) {}
 
     private final Cluster cluster;
     private final Planner planner;
-    private final Executor threads;
+    private final Threads threads;
     private final Cache<String, Known> known = Caches.ofCount(MAX_SHAPES);
     private final Semaphore places = new Semaphore(8);
 
-    public Shapes(Cluster cluster, Planner planner, Executor threads) {
+    public Shapes(Cluster cluster, Planner planner, Threads threads) {
         this.cluster = cluster;
         this.planner = planner;
         this.threads = threads;
@@ -42,7 +48,8 @@ public final class Shapes {
     /** The shape of just this text, if it has one under the current definitions. */
     public @Nullable Shape find(String sql) {
         Known found = known.getIfPresent(sql);
-        Shape shape = found == null ? null : found.shape();
+        Shape shape =
+                found == null ? null : found.shape().getNow(Optional.empty()).orElse(null);
         if (shape == null) {
             return null;
         }
@@ -54,23 +61,28 @@ public final class Shapes {
         return null;
     }
 
-    /** Notes a statement that {@link #find} has no shape for. */
-    public void consider(Literals statement) {
+    /** For a statement that {@link #find} has no shape for. It completes once that may have changed. */
+    public CompletableFuture<?> consider(Literals statement) {
         Known found = known.getIfPresent(statement.sql());
-        if (found == null) {
-            known.put(statement.sql(), new Known(null, Deadline.afterMillis(0)));
-        } else if (found.shape() == null && found.retry().hasPassed() && places.tryAcquire()) {
-            Known none = new Known(null, Deadline.afterMillis(RETRY_MILLIS));
-            known.put(statement.sql(), none);
-            threads.execute(() -> {
-                try {
-                    planner.plan(statement.sql(), statement.params(), Deadline.afterMillis(PLAN_MILLIS))
-                            .flatMap(Shape::of)
-                            .ifPresent(shape -> known.put(statement.sql(), new Known(shape, none.retry())));
-                } finally {
-                    places.release();
-                }
-            });
+        if (found == null && cluster.state().members().size() <= PATIENT_NODES) {
+            known.asMap().putIfAbsent(statement.sql(), new Known(NONE, Deadline.afterMillis(0)));
+            return NONE;
         }
+        if (found != null && !found.retry().hasPassed()) {
+            return found.shape();
+        }
+        if (!places.tryAcquire()) {
+            return NONE;
+        }
+        CompletableFuture<Optional<Shape>> shape = new CompletableFuture<>();
+        known.put(statement.sql(), new Known(shape, Deadline.afterMillis(RETRY_MILLIS)));
+        Deadline deadline = Deadline.afterMillis(PLAN_MILLIS);
+        threads.supply(() -> planner.plan(statement.sql(), statement.params(), deadline)
+                        .flatMap(Shape::of))
+                .whenComplete((planned, failure) -> {
+                    places.release();
+                    shape.complete(failure == null ? planned : Optional.empty());
+                });
+        return shape;
     }
 }

@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * Keeps the value of parameters that came as text. DuckDB reads text as whatever type stands beside it, which drops a
  * time's offset and rounds a fraction. So each use of such a parameter is looked at by itself.
  */
-final class TextParameters {
+public final class TextParameters {
     private static final Pattern FRACTION =
             Pattern.compile("[-+]?(\\d{0,38}\\.\\d{1,38}|\\d{1,38}(\\.\\d{1,38})?[eE]-\\d{1,2})");
     private static final Pattern EXACT_NUMBER = Pattern.compile("U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL.*");
 
     private TextParameters() {}
 
-    static boolean areIn(List<@Nullable Object> given) {
+    /** Whether any value is such a text. */
+    public static boolean areIn(List<@Nullable Object> given) {
         return given.stream().anyMatch(TextParameters::mayChange);
     }
 
