@@ -1,6 +1,5 @@
 package io.tidewater.server.observe;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.NodeUsage;
 import io.tidewater.core.wire.Codec;
@@ -15,7 +14,6 @@ import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.task.Background;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -54,8 +52,7 @@ public final class NodeReports {
         this.fanout = node.peers().fanout();
         this.cluster = cluster;
         Metrics metrics = node.metrics();
-        var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        metrics.gauge(CPU_SECONDS, "CPU time of this process", () -> system.getProcessCpuTime() / 1e9);
+        metrics.gauge(CPU_SECONDS, "CPU time of this process and of the SQL engine's", new ProcessCpu()::seconds);
         metrics.gauge(
                 RESIDENT_BYTES, "Resident memory of this process, mapped files included", NodeReports::residentBytes);
         metrics.gauge(
