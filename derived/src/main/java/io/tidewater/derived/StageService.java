@@ -3,8 +3,8 @@ package io.tidewater.derived;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
-import io.tidewater.derived.build.DerivationState;
 import io.tidewater.derived.build.Keeper;
+import io.tidewater.derived.build.Loan;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -13,7 +13,6 @@ import io.tidewater.derived.piece.Slabs;
 import io.tidewater.derived.read.PieceReader;
 import io.tidewater.derived.read.PieceServer;
 import io.tidewater.derived.store.Listing;
-import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Manifests;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
@@ -27,6 +26,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +56,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final Task sweeping;
     private final Task trimming;
     private final List<LongConsumer> listeners = new CopyOnWriteArrayList<>();
+
+    private final Object keeping = new Object();
 
     private volatile Map<Long, Table> tables = Map.of();
     private ClusterState applied = ClusterState.UNKNOWN;
@@ -88,10 +90,19 @@ public final class StageService implements DerivedStages, AutoCloseable {
     /** Begins to serve and to follow the cluster. It does not wait. */
     public void start() {
         Peers peers = parts.node().peers();
-        peers.serve(Manifests.COMMIT, (commit, _) -> require(commit.stage()).accept(commit.edit()));
-        peers.serve(Manifests.KNOWN, (id, _) -> CompletableFuture.completedFuture(known(id)));
+        peers.serve(
+                Manifests.COMMIT,
+                (commit, _) -> require(commit.stage()).manifests().accept(commit));
+        peers.serve(
+                Manifests.KNOWN,
+                (question, _) -> CompletableFuture.completedFuture(
+                        require(question.stage()).manifests().answer(question)));
+        peers.serve(
+                Loan.ASK,
+                (inquiry, _) -> CompletableFuture.completedFuture(
+                        new Loan.Answer(require(inquiry.stage()).state().lend(inquiry.epochs(), inquiry.asker()))));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
-        parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wakeFollower));
+        parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wake));
         parts.catalog().onVersion(tableId -> eachStage(tableId, Derivation::catalogChanged));
         parts.cluster().subscribe(this::apply);
     }
@@ -126,6 +137,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
             for (Derivation stage : old.stages.values()) {
                 if (!kept.containsValue(stage)) {
                     stage.close();
+                    keepUnsavedRows(stage.id().tableId());
                     workers.runSoon(() -> stage.state().manifest().pieces().forEach(shared.saved()::forget));
                     sweeper.expectLateUploads();
                     dropped = true;
@@ -161,11 +173,26 @@ public final class StageService implements DerivedStages, AutoCloseable {
                     trimming.wake();
                     listeners.forEach(listener -> listener.accept(table.id()));
                 };
-                stage = new Derivation(table.id(), binding, reached, shared, workers, announce);
+                stage = new Derivation(
+                        table.id(), binding, reached, shared, workers, announce, () -> keepUnsavedRows(table.id()));
             }
             stages.put(binding.id(), stage);
         }
         return new Table(placement, stages);
+    }
+
+    /** Asks the log to keep the rows that some stage has not saved, as any replica may have to make their pieces again. */
+    private void keepUnsavedRows(long tableId) {
+        synchronized (keeping) {
+            long[] saved = null;
+            for (Derivation stage : stagesOf(tableId).values()) {
+                long[] boundary = stage.state().manifest().boundary();
+                long[] least = saved == null ? boundary.clone() : saved;
+                Arrays.setAll(least, partition -> Math.min(least[partition], boundary[partition]));
+                saved = least;
+            }
+            parts.hotTier().keepAfter(tableId, saved);
+        }
     }
 
     /** One node sweeps: after a drop, and when it takes the duty over, since its predecessor may not have finished. */
@@ -207,24 +234,12 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private Derivation require(StageId id) {
         Derivation stage = find(id);
         if (stage == null) {
-            throw notHere();
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "Node %s has not loaded this view or index"
+                            .formatted(parts.node().nodeId()));
         }
         return stage;
-    }
-
-    private Manifest known(StageId id) {
-        DerivationState state = require(id).state();
-        if (!state.isLoaded()) {
-            throw notHere();
-        }
-        return state.manifest();
-    }
-
-    private TidewaterException notHere() {
-        return new TidewaterException(
-                ErrorCode.UNAVAILABLE,
-                "Node %s has not loaded this view or index"
-                        .formatted(parts.node().nodeId()));
     }
 
     /** Unsaved pieces are let go: the partitions' next leaders make them again. */

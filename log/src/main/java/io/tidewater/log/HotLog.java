@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The log as queries and seals see it. They read on their own threads, never on the log's. */
 final class HotLog implements HotTier, SealSource {
@@ -42,6 +43,11 @@ final class HotLog implements HotTier, SealSource {
         } catch (IllegalStateException | InternalError e) {
             throw unreadable(e);
         }
+    }
+
+    @Override
+    public void keepAfter(long tableId, long @Nullable [] positions) {
+        thread.execute(() -> node.keepAfter(tableId, positions));
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.tidewater.core.schema.Schema;
 import io.tidewater.core.wire.Records;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
@@ -80,6 +81,60 @@ class DerivedLifecycleTest {
                 .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
         assertThat(table.queriedRows).hasValue(0);
         assertThat(table.backfilledRows).hasValue(0);
+    }
+
+    /** With the store down nothing is saved, and the rows have left the hot tier, so only the first pieces can answer. */
+    @Test
+    void leadersMoveWithoutAnyRowBeingReadAgain() {
+        start(List.of(PER_MINUTE), List.of(INDEX));
+        write(6, 10);
+        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        cluster.store.setDown(true);
+        for (String leader : List.of("n2", "n3", "n1", "n2")) {
+            write(12, 100);
+            cluster.awaitCaughtUp(PER_MINUTE.id());
+            cluster.awaitCaughtUp(INDEX.id());
+            table.seal();
+            table.seal();
+            table.move(0, leader);
+            table.move(1, table.leader(5));
+            table.move(5, leader);
+            cluster.awaitCaughtUp(PER_MINUTE.id());
+            cluster.awaitCaughtUp(INDEX.id());
+            assertAnswersFromPiecesAlone(PER_MINUTE);
+            assertThat(Readings.search(cluster, "n3", "oil", table.cut()))
+                    .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
+            assertThat(table.queriedRows).hasValue(0);
+        }
+        cluster.store.setDown(false);
+        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        assertAnswersFromPiecesAlone(PER_MINUTE);
+        assertThat(table.backfilledRows).hasValue(0);
+    }
+
+    @Test
+    void onlyTheRowsOfALostNodeAreReadAgain() {
+        start(List.of(PER_MINUTE), List.of());
+        write(6, 10);
+        awaitSaved(PER_MINUTE.id());
+        cluster.store.setDown(true);
+        write(12, 100);
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+        table.seal();
+        table.seal();
+        table.move(0, "n2");
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+        write(12, 100);
+        cluster.awaitCaughtUp(PER_MINUTE.id());
+
+        cluster.kill("n1");
+        table.setMember("n1", Member.State.DOWN);
+        table.move(3, "n3");
+        cluster.store.setDown(false);
+        awaitSaved(PER_MINUTE.id());
+
+        // Partitions 0 and 3 had 200 rows each that had left the hot tier, and 3 had 200 more that may have.
+        assertThat(table.backfilledRows).hasValueBetween(400, 2 * 600);
     }
 
     @Test

@@ -234,12 +234,13 @@ final class TableModel {
         return new Scans() {
             @Override
             public Result scan(ScanRequest request, Deadline deadline) {
-                return run(engine, request, queriedRows, deadline);
+                boolean isBackfill = Thread.currentThread().getName().startsWith("stage-backfill");
+                return run(engine, request, isBackfill ? backfilledRows : queriedRows, deadline);
             }
 
             @Override
             public Result scanLocally(ScanRequest request, Deadline deadline) {
-                return run(engine, request, backfilledRows, deadline);
+                throw new UnsupportedOperationException();
             }
         };
     }

@@ -1,6 +1,8 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
+import java.util.stream.IntStream;
 
 /**
  * History to be made into pieces, and where its rows are. Positions jump between epochs, so the ranges alone say nothing
@@ -18,6 +20,13 @@ record Backlog(PositionRanges ranges, PositionRanges rows) {
             count += rows.through(range) - rows.after(range);
         }
         return count;
+    }
+
+    /** Of a range that spans epochs, only the last is counted. */
+    static long rowsAtLeast(PositionRanges ranges) {
+        return IntStream.range(0, ranges.size())
+                .mapToLong(at -> Math.min(ranges.through(at) - ranges.after(at), Position.index(ranges.through(at))))
+                .sum();
     }
 
     Backlog plus(Backlog other) {

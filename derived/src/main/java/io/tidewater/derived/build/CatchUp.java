@@ -8,18 +8,19 @@ import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.spi.task.Task;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
- * Makes pieces for the partitions that the {@link LiveBuilder} cannot: those whose next rows are only in files, and those
- * with a row on which the stage fails. A failing partition is singled out and tried again on its own, so it delays no
- * other. Each goes back to the follower when it has reached the position that it had when it came.
+ * Fills the gaps that the {@link LiveBuilder} leaves, from the hot tier where it can and else from files. New rows do not
+ * add to its work, so it ends however slow it is. A failing partition is singled out and tried again on its own, so it delays
+ * no other.
  */
 final class CatchUp implements Task.Step {
     private static final long RETRY_FAILED_MILLIS = 15_000;
@@ -27,28 +28,23 @@ final class CatchUp implements Task.Step {
     private static final int MAX_UNSAVED_PIECES = 4;
 
     /** Nothing tells how large a piece some rows will make, so steps start small and grow. */
-    private static final int FIRST_STEP_DIVISOR = 32;
+    private static final int FIRST_STEP_DIVISOR = 8;
 
     /** What a catch-up tells its stage. */
     interface Listener {
-        void append(Piece piece);
+        void fill(Piece piece);
 
-        /** Another node may have saved the pieces that seem to be missing. */
-        void reloadManifest();
-
-        void wakeCatchUp();
-
-        void wakeFollower();
+        /** It is about to plan a read of files. Another node may have saved the pieces that seem to be missing. */
+        void beforeReadingFiles();
     }
 
     private record Failure(String message, long retryAtNanos) {}
 
     private final DerivationState state;
+    private final PieceMaker maker;
     private final History history;
-    private final Supplier<long[]> replicated;
     private final PieceKind.Limits limits;
     private final Listener listener;
-    private final Set<Integer> partitions = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Failure> failures = new ConcurrentSkipListMap<>();
 
     private long stepRows;
@@ -56,35 +52,24 @@ final class CatchUp implements Task.Step {
     private long doneRows;
     private volatile String progress = "";
 
-    CatchUp(
-            DerivationState state,
-            History history,
-            Supplier<long[]> replicated,
-            PieceKind.Limits limits,
-            Listener listener) {
+    /** Partitions whose new rows are left alone for now, since too many pieces are waiting behind their gaps. */
+    private volatile Set<Integer> parked = Set.of();
+
+    CatchUp(DerivationState state, PieceMaker maker, History history, PieceKind.Limits limits, Listener listener) {
         this.state = state;
+        this.maker = maker;
         this.history = history;
-        this.replicated = replicated;
         this.limits = limits;
         this.stepRows = Math.max(1, limits.backfillStepRows() / FIRST_STEP_DIVISOR);
         this.listener = listener;
     }
 
-    boolean has(int partition) {
-        return partitions.contains(partition);
+    /** A piece cannot be saved until the gaps before it are filled. Any thread may call. */
+    boolean wantsNewRows(int partition) {
+        return !failures.containsKey(partition) && !parked.contains(partition);
     }
 
-    /** Any thread may call. */
-    void take(PositionRanges ranges) {
-        for (int range = 0; range < ranges.size(); range++) {
-            partitions.add(ranges.partition(range));
-        }
-        if (!ranges.isEmpty()) {
-            listener.wakeCatchUp();
-        }
-    }
-
-    /** Why partitions are here, or empty if none is. Any thread may call. */
+    /** Why there are gaps, or empty if there are none. Any thread may call. */
     String reason() {
         return failures.entrySet().stream()
                 .findFirst()
@@ -93,75 +78,72 @@ final class CatchUp implements Task.Step {
                                 first.getKey(),
                                 failures.size() > 1 ? " and %d more".formatted(failures.size() - 1) : "",
                                 first.getValue().message))
-                .orElse(partitions.isEmpty() ? "" : "Backfilling" + progress);
+                .orElse(state.gaps().isEmpty() ? "" : "Backfilling" + progress);
     }
 
     @Override
     public long run() throws IOException {
-        if (state.unsavedBytes() > MAX_UNSAVED_PIECES * limits.fullBytes()) {
+        failures.keySet().retainAll(partitionsOf(state.gaps()));
+        if (dueGaps().isEmpty()) {
+            backlog = Backlog.EMPTY;
+            parked = Set.of();
+            doneRows = 0;
+            progress = "";
+            return failures.isEmpty() ? Task.SLEEP : RETRY_FAILED_MILLIS;
+        }
+        List<Chain.Link> links = state.links();
+        long readyBytes =
+                Chain.sizeBytes(Chain.followingOn(links, state.manifest().boundary()));
+        boolean isCrowded = Chain.sizeBytes(links) - readyBytes > limits.fullBytes();
+        parked = isCrowded ? partitionsOf(backlog.ranges()) : Set.of();
+        Piece hot = maker.buildFromHotTier(dueGaps().onlyPartitions(this::wantsNewRows));
+        if (hot != null) {
+            doneRows += Backlog.rowsAtLeast(hot.ranges());
+            listener.fill(hot);
+            noteProgress(Backlog.rowsAtLeast(state.gaps()));
+        } else if (readyBytes > MAX_UNSAVED_PIECES * limits.fullBytes()) {
             progress = ": waiting for the store to take its pieces";
             return WAIT_FOR_STORE_MILLIS;
+        } else {
+            fillFromFiles();
         }
-        Set<Integer> due = duePartitions();
-        forgetStaleBacklog(due);
-        Set<Integer> unplanned = without(due, backlog.ranges());
-        if (!unplanned.isEmpty()) {
-            listener.reloadManifest();
-            PositionRanges ranges = state.backlog(replicated.get(), unplanned::contains);
-            if (!ranges.isEmpty()) {
-                backlog = backlog.plus(history.survey(ranges));
-            }
-        }
-        progress = progress(doneRows, doneRows + backlog.rowCount());
-        Set<Integer> failed = new HashSet<>();
-        if (!backlog.ranges().isEmpty()) {
-            build(backlog.nextStep(stepRows), failed);
-        }
-        for (int partition : without(due, backlog.ranges())) {
-            if (!failed.contains(partition)) {
-                failures.remove(partition);
-                partitions.remove(partition);
-            }
-        }
-        listener.wakeFollower();
-        if (!backlog.ranges().isEmpty()) {
-            return 0;
-        }
-        doneRows = 0;
-        progress = "";
-        return failures.isEmpty() ? Task.SLEEP : RETRY_FAILED_MILLIS;
+        return 0;
     }
 
-    static String progress(long doneRows, long allRows) {
-        return String.format(Locale.ROOT, ": %,d of %,d rows done on this node", doneRows, allRows);
+    private void fillFromFiles() throws IOException {
+        if (!unplanned().isEmpty()) {
+            listener.beforeReadingFiles();
+            PositionRanges unplanned = unplanned();
+            backlog = backlog.plus(history.survey(unplanned));
+        }
+        noteProgress(backlog.rowCount());
+        if (!backlog.ranges().isEmpty()) {
+            build(backlog.nextStep(stepRows));
+        }
     }
 
-    private Set<Integer> duePartitions() {
+    private void noteProgress(long leftRows) {
+        progress = String.format(Locale.ROOT, ": %,d of %,d rows done on this node", doneRows, doneRows + leftRows);
+    }
+
+    private PositionRanges dueGaps() {
         long now = System.nanoTime();
-        Set<Integer> due = new HashSet<>(partitions);
-        failures.forEach((partition, failure) -> {
-            if (failure.retryAtNanos - now > 0 && state.leads(partition)) {
-                due.remove(partition);
-            }
+        return state.gapsToFill().onlyPartitions(partition -> {
+            Failure failure = failures.get(partition);
+            return failure == null || failure.retryAtNanos - now <= 0;
         });
-        return due;
     }
 
-    /** LedPartitions may have moved, or the chain may have been cut back, since a partition's backlog was surveyed. */
-    private void forgetStaleBacklog(Set<Integer> due) {
-        long[] ends = state.ends();
-        PositionRanges planned = backlog.ranges();
-        PositionRanges.Builder valid = new PositionRanges.Builder();
-        for (int range = 0; range < planned.size(); range++) {
-            int partition = planned.partition(range);
-            if (due.contains(partition) && state.leads(partition) && ends[partition] == planned.after(range)) {
-                valid.add(partition, planned.after(range), planned.through(range));
-            }
-        }
-        backlog = backlog.only(valid.build());
+    /** It first forgets the backlog of each partition that has moved, or whose gap has changed, since it was surveyed. */
+    private PositionRanges unplanned() {
+        PositionRanges gaps = dueGaps();
+        Set<Integer> stale = partitionsOf(backlog.ranges().minus(gaps));
+        backlog = backlog.minus(backlog.ranges().onlyPartitions(stale::contains));
+        Set<Integer> planned = partitionsOf(backlog.ranges());
+        return gaps.onlyPartitions(partition -> !planned.contains(partition));
     }
 
-    private void build(PositionRanges step, Set<Integer> failed) throws IOException {
+    private void build(PositionRanges step) throws IOException {
         long rows = backlog.only(step).rowCount();
         try {
             Piece piece = history.build(step);
@@ -169,9 +151,12 @@ final class CatchUp implements Task.Step {
             if (2 * rows >= stepRows) {
                 stepRows = Math.clamp(Math.min(4 * stepRows, fittingRows), 1, limits.backfillStepRows());
             }
-            listener.append(piece);
+            listener.fill(piece);
             doneRows += rows;
             backlog = backlog.minus(step);
+            Set<Integer> finished = partitionsOf(step);
+            finished.removeAll(partitionsOf(backlog.ranges()));
+            failures.keySet().removeAll(finished);
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.TOO_LARGE && rows > step.size()) {
                 stepRows = Math.max(1, rows / 4);
@@ -179,26 +164,32 @@ final class CatchUp implements Task.Step {
                 throw e;
             } else if (step.size() > 1) {
                 int middle = step.partition(step.size() / 2);
-                build(step.onlyPartitions(partition -> partition < middle), failed);
-                build(step.onlyPartitions(partition -> partition >= middle), failed);
+                build(step.onlyPartitions(partition -> partition < middle));
+                build(step.onlyPartitions(partition -> partition >= middle));
             } else {
-                int partition = step.partition(0);
-                long retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_FAILED_MILLIS);
-                // Further lines quote the stage's own statement, which the user never wrote.
-                String message =
-                        String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-                failures.put(partition, new Failure(message, retryAtNanos));
-                failed.add(partition);
-                backlog = backlog.minus(backlog.ranges().onlyPartitions(other -> other == partition));
+                setAside(step.partition(0), step.after(0), e);
             }
         }
     }
 
-    private static Set<Integer> without(Set<Integer> partitions, PositionRanges ranges) {
-        Set<Integer> rest = new HashSet<>(partitions);
-        for (int range = 0; range < ranges.size(); range++) {
-            rest.remove(ranges.partition(range));
-        }
-        return rest;
+    private void setAside(int partition, long after, TidewaterException cause) {
+        // Further lines quote the stage's own statement, which the user never wrote.
+        String message = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+        long retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_FAILED_MILLIS);
+        failures.put(partition, new Failure(message, retryAtNanos));
+        backlog = backlog.minus(backlog.ranges().onlyPartitions(other -> other == partition));
+        dropPiecesBehindFailure(partition, after);
+    }
+
+    /** They could never be saved, nor any later piece of the other partitions in them. */
+    private void dropPiecesBehindFailure(int partition, long after) {
+        PositionRanges later = PositionRanges.of(partition, after, Long.MAX_VALUE);
+        state.drop(piece -> Chain.overlap(piece.ranges(), later));
+    }
+
+    private static Set<Integer> partitionsOf(PositionRanges ranges) {
+        return IntStream.range(0, ranges.size())
+                .mapToObj(ranges::partition)
+                .collect(Collectors.toCollection(HashSet::new));
     }
 }

@@ -21,11 +21,11 @@ import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,13 +33,13 @@ import org.slf4j.LoggerFactory;
 public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
-    /** Enough for a seal, a commit and a save. */
-    private static final long HANDOVER_MILLIS = 5_000;
+    /** Enough to make again what a lost node had not saved. Gaps that last longer are a backfill, for which no read waits. */
+    private static final long FILL_MILLIS = 8_000;
 
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;
 
-    /** A manifest grows with the cluster, so a coordinator fetches one no more often than this unless a plan has failed. */
+    /** While some durable rows are not saved, every node asks this often for news of the manifest. */
     private static final long REFRESH_MILLIS = 5_000;
 
     private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
@@ -52,7 +52,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Runnable onAdvance;
     private final DerivationState state;
     private final Manifests manifests;
-    private final LiveBuilder follower;
+    private final Runnable onSaved;
     private final CatchUp catchUp;
     private final LongAdder catchUps;
     private final LongAdder waits;
@@ -60,6 +60,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private final Task loading;
     private final Task refreshing;
+    private final Task borrowing;
     private final Task marking;
     private final Task following;
     private final Task catchingUp;
@@ -70,36 +71,42 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     private volatile boolean isCommitter;
     private volatile OwnPieces ownPieces = new OwnPieces(0, List.of());
-    private volatile String betterInformedNode = "";
+    private volatile List<Loan> heardLoans = List.of();
 
-    /** @param reachedBefore by partition, progress that was reported before and must not be taken back */
+    /** Until when reads wait for the present gaps, or null if there are none. */
+    private volatile @Nullable Deadline filledBy;
+
+    /**
+     * @param reachedBefore by partition, progress that was reported before and must not be taken back
+     * @param onSaved hears of each new manifest
+     */
     public Derivation(
             long tableId,
             PieceKind.Binding binding,
             long[] reachedBefore,
             Keeper.Shared shared,
             Workers workers,
-            Runnable onAdvance) {
+            Runnable onAdvance,
+            Runnable onSaved) {
         this.id = new StageId(tableId, binding.storageId());
         this.kind = binding.kind();
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
+        this.onSaved = onSaved;
         long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
-        this.state = new DerivationState(
-                reachedBefore, workers::runSoon, TimeUnit.MILLISECONDS.toNanos(Math.min(HANDOVER_MILLIS, saveMillis)));
+        this.state = new DerivationState(parts.node().nodeId(), reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.catchUps = parts.node()
                 .metrics()
-                .counter(
-                        "piece_catch_ups_total", "Times that a view or search index could not go on from the hot tier");
+                .counter("piece_catch_ups_total", "Times that a view or search index had to take rows from files");
         this.waits = parts.node()
                 .metrics()
                 .counter("piece_read_waits_total", "Times that a read waited for a view or search index to catch up");
         this.manifests = new Manifests(id, reachedBefore.length, parts, workers, this::committedHere);
         PieceMaker maker = new PieceMaker(tableId, kind, parts, shared.slabs());
         History history = new History(kind, maker, parts);
-        this.catchUp = new CatchUp(state, history, () -> parts.hotTier().ledPositions(tableId), kind.limits(), this);
-        this.follower = new LiveBuilder(tableId, marks, kind, parts.hotTier(), state, maker, catchUp, this::append);
+        this.catchUp = new CatchUp(state, maker, history, kind.limits(), this);
+        LiveBuilder live = new LiveBuilder(marks, state, maker, catchUp, piece -> append(piece, false), this::noteGaps);
         Keeper keeper = new Keeper(id, kind, shared, state, maker, history, this::commit);
         Collector collector =
                 new Collector(id, new Listing(parts.store()), state::manifest, this::commit, deleteAfterMillis);
@@ -107,12 +114,16 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.name = binding.stageName();
         long stepMillis = parts.node().settings().get(StageSettings.STEP);
         long upkeepMillis = Math.min(UPKEEP_MILLIS, saveMillis);
-        this.loading = task("Loading", workers.waiting, this::load);
+        this.loading = task("Loading", workers.waiting, this::load).atMostEvery(stepMillis);
+        this.borrowing = task(
+                "Taking over",
+                workers.waiting,
+                new Borrower(id, parts, state, this::reloadManifest, this::coverChanged, upkeepMillis));
         this.refreshing =
                 task("Refreshing", workers.waiting, this::refresh).atMostEvery(Math.min(REFRESH_MILLIS, saveMillis));
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
-        this.following = task("Updating", workers.following, follower);
-        this.catchingUp = task("Backfilling", workers.backfilling, catchUp).atMostEvery(stepMillis);
+        this.following = task("Updating", workers.following, live);
+        this.catchingUp = task("Backfilling", workers.backfilling, this::fillGaps);
         this.shortening = task("Merging new pieces of", workers.shortening, keeper::shortenChain)
                 .atMostEvery(upkeepMillis);
         this.saving = task("Saving", workers.waiting, () -> save(keeper)).atMostEvery(upkeepMillis);
@@ -132,6 +143,10 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     public PieceKind kind() {
         return kind;
+    }
+
+    public Manifests manifests() {
+        return manifests;
     }
 
     public DerivationState state() {
@@ -166,40 +181,70 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /**
-     * If the stage is some steps behind these ranges, waits until it has taken them. Otherwise every read would do the
-     * same work for itself, with the CPU that the stage needs.
+     * If the stage is some steps behind these ranges, or is filling a new gap in them, waits for it. Otherwise every read
+     * would do the same work for itself, with the CPU that the stage needs.
      */
     public void awaitSteps(PositionRanges tail, Deadline deadline) {
-        if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.ends())) {
-            waits.increment();
-            try {
+        try {
+            if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
+                waits.increment();
                 marks.awaitAllButNewest(deadline);
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw TidewaterException.from(e);
             }
+            Deadline limit = filledBy;
+            if (limit != null && catchingUp.error().isEmpty()) {
+                state.awaitFilled(tail, catchUp::wantsNewRows, deadline.atMostMillis(limit.remainingMillis()));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw TidewaterException.from(e);
         }
+    }
+
+    private void noteGaps() {
+        if (filledBy == null) {
+            filledBy = Deadline.afterMillis(FILL_MILLIS);
+        }
+        catchingUp.wake();
+    }
+
+    private long fillGaps() throws IOException {
+        long againMillis = catchUp.run();
+        if (state.gaps().onlyPartitions(catchUp::wantsNewRows).isEmpty()) {
+            filledBy = null;
+        }
+        return againMillis;
+    }
+
+    /** Those that the nodes told of in this coordinator's last read. */
+    public List<Loan> heardLoans() {
+        return heardLoans;
+    }
+
+    public void hearLoans(List<Loan> loans) {
+        heardLoans = loans;
     }
 
     /** Called with each new placement of the table, the first of which starts the stage. */
     public void follow(TablePlacement placement, long incarnation) {
         String self = parts.node().nodeId();
-        if (state.follow(placement.assignments(), incarnation, self, System.nanoTime()) || !state.isLoaded()) {
-            loading.wake();
-        }
-        if (state.isHandingOver()) {
-            saving.wake();
+        if (state.follow(placement.assignments(), incarnation)) {
+            borrowing.wake();
         }
         boolean wasCommitter = isCommitter;
         isCommitter = placement.committer().equals(self);
         if (isCommitter && !wasCommitter) {
             collecting.wakeAfter(deleteAfterMillis);
         }
+        if (!state.isLoaded() || (isCommitter && !wasCommitter)) {
+            loading.wake();
+        }
+        saving.wake();
         marking.wake();
     }
 
     /** More rows are durable, or the retention floor has risen. */
     public void catalogChanged() {
+        refreshing.wake();
         saving.wake();
         merging.wake();
     }
@@ -215,7 +260,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         String reason = Stream.of(
                         state.isLoaded() ? "" : ("Loading its saved pieces. " + loading.error()).strip(),
                         following.error(),
-                        catchUp.reason().isEmpty() ? follower.reason() : catchUp.reason(),
+                        catchUp.reason(),
                         catchingUp.error(),
                         saving.error())
                 .filter(part -> !part.isEmpty())
@@ -225,10 +270,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     void learn(Manifest manifest) {
         if (state.learn(manifest)) {
-            marking.wake();
             merging.wake();
-            onAdvance.run();
+            onSaved.run();
+            coverChanged();
         }
+    }
+
+    /** There may be new gaps, which the next mark finds, and pieces that can now be saved. */
+    private void coverChanged() {
+        marking.wake();
+        saving.wake();
+        onAdvance.run();
     }
 
     /** Fetches a node's manifest, which has this version or a later one, unless another read has done so. */
@@ -242,18 +294,17 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         }
     }
 
-    public void learnSoonFrom(String node) {
-        betterInformedNode = node;
+    public void refreshSoon() {
         refreshing.wake();
     }
 
+    /** The log keeps rows, and pieces wait for those before them, until this node hears that they are saved. */
     private long refresh() {
-        learnFrom(betterInformedNode, Long.MAX_VALUE, PieceMaker.workDeadline());
-        return Task.SLEEP;
-    }
-
-    public CompletableFuture<Manifest> accept(Edit edit) {
-        return manifests.accept(edit);
+        load();
+        long[] durable = parts.catalog().knownBoundary(id.tableId());
+        boolean isAllSaved = durable == null
+                || PositionRanges.between(state.manifest().boundary(), durable).isEmpty();
+        return isAllSaved ? Task.SLEEP : 0;
     }
 
     public Manifest commit(Edit edit) {
@@ -268,14 +319,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     private long save(Keeper keeper) throws IOException {
-        boolean wasHandingOver = state.isHandingOver();
-        if (state.dropStale(System.nanoTime())) {
+        if (state.drop(Piece::isDamaged)) {
             marking.wake();
-        }
-        if (wasHandingOver) {
-            // No event marks the end of a handover, and the chain is not shortened until then.
-            saving.wake();
-            shortening.wake();
         }
         return keeper.save();
     }
@@ -289,7 +334,6 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         return Task.SLEEP;
     }
 
-    @Override
     public void reloadManifest() {
         try {
             load();
@@ -300,28 +344,32 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     @Override
-    public void append(Piece piece) {
-        state.append(piece, System.nanoTime());
+    public void fill(Piece piece) {
+        append(piece, true);
+    }
+
+    private void append(Piece piece, boolean fillsGaps) {
+        state.append(piece, fillsGaps, System.nanoTime());
         onAdvance.run();
         shortening.wake();
         saving.wake();
     }
 
     @Override
-    public void wakeCatchUp() {
+    public void beforeReadingFiles() {
         catchUps.increment();
-        LOG.info("{} goes on with some partitions apart, as their rows are not in the hot tier or have failed", name);
-        catchingUp.wake();
+        LOG.info("{} takes from files the rows that have failed or left the hot tier: {}", name, state.gaps());
+        reloadManifest();
     }
 
-    @Override
-    public void wakeFollower() {
+    /** There are new rows. */
+    public void wake() {
         marking.wake();
     }
 
     @Override
     public void close() {
-        List.of(loading, refreshing, marking, following, catchingUp, shortening, saving, merging, collecting)
+        List.of(loading, refreshing, borrowing, marking, following, catchingUp, shortening, saving, merging, collecting)
                 .forEach(Task::close);
         manifests.close();
         state.close();

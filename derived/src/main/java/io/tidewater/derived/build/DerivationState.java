@@ -1,39 +1,65 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What this node knows of one stage: the newest manifest, its own chain after that, and its progress. Any thread may call. */
+/**
+ * What this node knows of one stage: the newest manifest, its own chain and other nodes' loans beyond that, and its progress.
+ * A <i>gap</i> is a range of a partition that it leads which the live builder has passed and none of those covers. Any thread
+ * may call.
+ */
 public final class DerivationState {
+    private final String self;
+    private final Chain chain = new Chain();
+    private final Executor closer;
+    private final LedPartitions led;
+
+    /** The furthest that all rows have ever been covered. Reads stay exact while lost pieces are made again. */
+    private final long[] reached;
+
     private Manifest manifest;
     private boolean loaded;
     private boolean closed;
-    private final Chain chain;
-    private final Executor closer;
+    private long incarnation;
+    private List<Loan> borrowed = List.of();
 
-    /** The furthest that the chain has ever reached. Reads stay exact while a chain that was cut back is made again. */
-    private final long[] reached;
+    /** By partition, the live builder's last mark, or -1. */
+    private long[] passed;
 
-    private final LedPartitions leadership;
+    // These follow from the rest.
+    private PositionRanges vacant = PositionRanges.EMPTY;
+    private PositionRanges gaps = PositionRanges.EMPTY;
+    private List<Loan> loans = List.of();
 
     /**
      * @param reachedBefore the progress of the stage that this one rebuilds, or zeros
      * @param closer closes pieces, which takes the disk, for callers that must not wait
-     * @param handoverNanos see {@link LedPartitions}
      */
-    DerivationState(long[] reachedBefore, Executor closer, long handoverNanos) {
+    DerivationState(String self, long[] reachedBefore, Executor closer) {
+        this.self = self;
         this.closer = closer;
         this.manifest = Manifest.empty(reachedBefore.length);
-        this.chain = new Chain(manifest.boundary());
         this.reached = reachedBefore.clone();
-        this.leadership = new LedPartitions(reachedBefore.length, handoverNanos);
+        this.led = new LedPartitions(reachedBefore.length, self);
+        this.passed = everywhere(-1);
     }
 
     public synchronized Manifest manifest() {
@@ -45,10 +71,6 @@ public final class DerivationState {
         return loaded;
     }
 
-    synchronized long[] ends() {
-        return chain.ends();
-    }
-
     public synchronized long[] reached() {
         return reached.clone();
     }
@@ -58,84 +80,123 @@ public final class DerivationState {
         return chain.links();
     }
 
-    synchronized long unsavedBytes() {
-        return chain.links().stream()
-                .mapToLong(link -> link.piece().sizeBytes())
-                .sum();
+    synchronized long era() {
+        return led.era();
     }
 
     /** Returns whether the manifest was news. */
-    boolean learn(Manifest heard) {
-        List<Piece> dropped;
-        synchronized (this) {
-            if (loaded && heard.version() <= manifest.version()) {
-                return false;
-            }
-            loaded = true;
-            manifest = heard;
-            dropped = chain.rebase(heard.boundary());
-            raiseReached();
+    synchronized boolean learn(Manifest heard) {
+        if (loaded && heard.version() <= manifest.version()) {
+            return false;
         }
-        release(dropped);
+        loaded = true;
+        manifest = heard;
+        changed(chain.rebase(heard.boundary()));
         return true;
     }
 
-    /**
-     * Lets go of unsaved pieces with rows of partitions that other nodes may have led meanwhile.
-     *
-     * @return whether this node has gained a partition
-     */
-    synchronized boolean follow(List<Assignment> assignments, long incarnation, String nodeId, long nowNanos) {
-        LedPartitions.Change change = leadership.follow(assignments, incarnation, nodeId, nowNanos);
-        if (!change.broken().isEmpty()) {
-            release(chain.keepOnly(partition -> !change.broken().get(partition)));
+    /** A restore loses replicated rows, so no unsaved piece outlives one. Returns whether former leaders must be asked. */
+    synchronized boolean follow(List<Assignment> assignments, long newIncarnation) {
+        boolean isRestored = newIncarnation != incarnation;
+        if (isRestored) {
+            incarnation = newIncarnation;
+            led.forget();
+            borrowed = List.of();
+            passed = everywhere(-1);
         }
-        return change.hasGained();
+        for (int partition = 0; partition < reached.length; partition++) {
+            Assignment assignment = assignments.get(partition);
+            led.follow(partition, assignment.epoch(), assignment.leader());
+        }
+        changed(chain.drop(_ -> isRestored));
+        return !led.unasked().isEmpty();
     }
 
-    /** Lets go of damaged pieces, and of those that a handover did not save in time. Returns whether rows must be read again. */
-    synchronized boolean dropStale(long nowNanos) {
-        boolean ended = leadership.endHandoverIfDue(nowNanos);
-        if (!ended && chain.links().stream().noneMatch(link -> link.piece().isDamaged())) {
-            return false;
-        }
-        List<Piece> dropped = chain.keepOnly(partition -> !ended || leads(partition));
-        release(dropped);
-        return !dropped.isEmpty();
+    /** Answers {@link Loan#ASK}. */
+    public synchronized List<Loan> lend(Map<Integer, Integer> epochs, String asker) {
+        epochs.forEach((partition, epoch) -> {
+            if (epoch > led.epoch(partition)) {
+                led.follow(partition, epoch, asker);
+            }
+        });
+        changed(List.of());
+        return Loan.narrow(loans, ranges -> ranges.onlyPartitions(epochs::containsKey));
     }
 
-    synchronized boolean isHandingOver() {
-        return leadership.isHandingOver();
+    /** By node, what to ask: former leaders of the partitions just gained, and holders whether their loans still stand. */
+    synchronized Map<String, Map<Integer, Integer>> inquiries() {
+        Map<String, Map<Integer, Integer>> byNode = new HashMap<>();
+        ObjIntConsumer<String> ask = (node, partition) ->
+                byNode.computeIfAbsent(node, _ -> new HashMap<>()).put(partition, led.epoch(partition));
+        led.unasked().forEach((partition, node) -> ask.accept(node, partition));
+        for (Loan loan : borrowed) {
+            IntStream.range(0, loan.ranges().size())
+                    .forEach(range -> ask.accept(loan.holder(), loan.ranges().partition(range)));
+        }
+        return byNode;
     }
 
-    /** @param urgent the start of {@code all} up to the last piece with a partition that this node has given up */
-    record Savable(List<Chain.Link> all, List<Chain.Link> urgent) {}
-
-    /** The start of the chain, up to the first piece with a partition whose old leader may still be saving it. */
-    synchronized Savable savable() {
-        if (!leadership.isHandingOver()) {
-            return new Savable(chain.links(), List.of());
-        }
-        List<Chain.Link> all = chain.links().stream()
-                .takeWhile(link -> !leadership.hasTakenOverSome(link.piece().ranges()))
-                .toList();
-        int end = all.size();
-        while (end > 0 && !leadership.hasGivenUpSome(all.get(end - 1).piece().ranges())) {
-            end--;
-        }
-        return new Savable(all, all.subList(0, end));
+    synchronized List<Loan> borrowed() {
+        return borrowed;
     }
 
-    synchronized boolean leads(int partition) {
-        return leadership.leads(partition);
+    /** Replaces all that it has borrowed. What is left of the partitions that were asked about may now be filled. */
+    synchronized void borrow(List<Loan> heard, Collection<Map<Integer, Integer>> asked) {
+        asked.forEach(epochs -> epochs.forEach(led::asked));
+        borrowed = heard.stream().filter(loan -> !loan.holder().equals(self)).toList();
+        changed(List.of());
+    }
+
+    /** The rows since the last mark that nothing covers. A partition's earlier rows, and those of other epochs, are a gap. */
+    synchronized PositionRanges slice(long[] mark) {
+        PositionRanges.Builder slice = new PositionRanges.Builder();
+        for (int partition = 0; partition < mark.length; partition++) {
+            if (led.leads(partition) && Position.epoch(passed[partition]) == Position.epoch(mark[partition])) {
+                slice.add(partition, passed[partition], mark[partition]);
+            }
+        }
+        return slice.build().intersect(vacant);
+    }
+
+    /** Returns whether there are gaps. */
+    synchronized boolean pass(long[] mark) {
+        passed = mark.length == reached.length ? mark : everywhere(-1);
+        findGaps();
+        return !gaps.isEmpty();
+    }
+
+    synchronized PositionRanges gaps() {
+        return gaps;
+    }
+
+    /** The first gap of each partition, unless its former leader may turn out to hold it. */
+    synchronized PositionRanges gapsToFill() {
+        PositionRanges.Builder first = new PositionRanges.Builder();
+        for (int range = 0; range < gaps.size(); range++) {
+            int partition = gaps.partition(range);
+            if ((range == 0 || gaps.partition(range - 1) != partition)
+                    && !led.unasked().containsKey(partition)) {
+                first.add(partition, gaps.after(range), gaps.through(range));
+            }
+        }
+        return first.build();
+    }
+
+    /** Returns when these ranges have no gap that is worth waiting for, or at the deadline. */
+    synchronized void awaitFilled(PositionRanges ranges, IntPredicate isWorthWaiting, Deadline deadline)
+            throws InterruptedException {
+        while (!closed && !deadline.hasPassed() && Chain.overlap(gaps.onlyPartitions(isWorthWaiting), ranges)) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline.nanos() - System.nanoTime());
+        }
     }
 
     /** Takes over the caller's reference. A piece that no longer fits is dropped, and its rows are read again. */
-    void append(Piece piece, long nowNanos) {
+    void append(Piece piece, boolean fillsGaps, long nowNanos) {
         synchronized (this) {
-            IntPredicate foreign = partition -> !leads(partition);
-            if (!closed && piece.ranges().onlyPartitions(foreign).isEmpty() && chain.append(piece, nowNanos)) {
-                raiseReached();
+            if (!closed
+                    && foreign(piece.ranges()).isEmpty()
+                    && chain.append(piece, new Chain.Series(led.era(), fillsGaps), nowNanos)) {
+                changed(List.of());
                 return;
             }
         }
@@ -143,12 +204,17 @@ public final class DerivationState {
     }
 
     /** Takes over the caller's reference to the merged piece. */
-    void replace(List<Chain.Link> run, Piece merged) {
-        List<Piece> dropped;
-        synchronized (this) {
-            dropped = chain.replace(run, merged);
+    synchronized void replace(List<Chain.Link> run, Piece merged) {
+        release(chain.replace(run, merged));
+    }
+
+    /** Leaves gaps in the place of some pieces, and returns whether there were any. */
+    synchronized boolean drop(Predicate<Piece> unwanted) {
+        List<Piece> dropped = chain.drop(unwanted);
+        if (!dropped.isEmpty()) {
+            changed(dropped);
         }
-        release(dropped);
+        return !dropped.isEmpty();
     }
 
     /** The links' pieces for the caller to close, or null if some have left the chain. */
@@ -159,43 +225,72 @@ public final class DerivationState {
         return run.stream().map(link -> link.piece().retain()).toList();
     }
 
-    /** The unsaved pieces, for the caller to close, with the manifest that they follow on from. */
-    public record Snapshot(Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges) {}
+    /**
+     * The unsaved pieces, for the caller to close, with the manifest that they lie beyond.
+     *
+     * @param loans those that this node has given or taken
+     */
+    public record Snapshot(Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges, List<Loan> loans) {}
 
     public synchronized Snapshot snapshot(boolean withUnsaved) {
         if (!withUnsaved) {
-            return new Snapshot(manifest, List.of(), PositionRanges.EMPTY);
+            return new Snapshot(manifest, List.of(), PositionRanges.EMPTY, loans);
         }
         List<Piece> pieces = new ArrayList<>();
         chain.links().forEach(link -> pieces.add(link.piece().retain()));
-        return new Snapshot(manifest, pieces, PositionRanges.between(manifest.boundary(), chain.ends()));
+        return new Snapshot(manifest, pieces, chain.held(), loans);
     }
 
-    /** What remains to be done in the chosen partitions, up to these positions. */
-    synchronized PositionRanges backlog(long[] replicated, IntPredicate partitions) {
-        return PositionRanges.between(chain.ends(), replicated)
-                .onlyPartitions(partition -> leads(partition) && partitions.test(partition));
+    synchronized void close() {
+        closed = true;
+        changed(chain.drop(_ -> true));
+    }
+
+    private void changed(List<Piece> dropped) {
+        release(dropped);
+        PositionRanges open = PositionRanges.between(manifest.boundary(), everywhere(Long.MAX_VALUE))
+                .minus(chain.held());
+        borrowed = Loan.narrow(borrowed, open::intersect);
+        vacant = borrowed.stream().map(Loan::ranges).reduce(open, PositionRanges::minus);
+        for (int range = 0; range < vacant.size(); range++) {
+            int partition = vacant.partition(range);
+            if (range == 0 || vacant.partition(range - 1) != partition) {
+                reached[partition] = Math.max(reached[partition], vacant.after(range));
+            }
+        }
+        PositionRanges lent = foreign(chain.held());
+        loans = lent.isEmpty()
+                ? borrowed
+                : Stream.concat(Stream.of(new Loan(self, lent)), borrowed.stream())
+                        .toList();
+        findGaps();
+    }
+
+    private void findGaps() {
+        PositionRanges.Builder found = new PositionRanges.Builder();
+        for (int range = 0; range < vacant.size(); range++) {
+            int partition = vacant.partition(range);
+            if (led.leads(partition)) {
+                found.add(partition, vacant.after(range), Math.min(vacant.through(range), passed[partition]));
+            }
+        }
+        gaps = found.build();
+        notifyAll();
+    }
+
+    private PositionRanges foreign(PositionRanges ranges) {
+        return ranges.onlyPartitions(partition -> !led.leads(partition));
+    }
+
+    private long[] everywhere(long position) {
+        long[] positions = new long[reached.length];
+        Arrays.fill(positions, position);
+        return positions;
     }
 
     private void release(List<Piece> dropped) {
         if (!dropped.isEmpty()) {
             closer.execute(() -> dropped.forEach(Piece::close));
         }
-    }
-
-    private void raiseReached() {
-        long[] ends = chain.ends();
-        for (int partition = 0; partition < ends.length; partition++) {
-            reached[partition] = Math.max(reached[partition], ends[partition]);
-        }
-    }
-
-    void close() {
-        List<Piece> dropped;
-        synchronized (this) {
-            closed = true;
-            dropped = chain.keepOnly(_ -> false);
-        }
-        release(dropped);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.derived.build;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -18,8 +19,14 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Reads the rows of partitions that this node leads from whichever tier has them. Calls block, on the store too. */
+/**
+ * Reads the rows of partitions that this node leads from whichever tier has them. Files hold every node's rows, so the nodes
+ * that have them cached pick these out. Calls block, on the store too.
+ */
 final class History {
     private static final long CATALOG_MILLIS = 5_000;
     private static final String RUNS = """
@@ -38,8 +45,19 @@ final class History {
         this.parts = parts;
     }
 
-    /** Finds the first and last row of each epoch in the ranges. */
+    /** @param ranges one for each partition. Within one epoch, every position is a row */
     Backlog survey(PositionRanges ranges) {
+        Set<Integer> spanning = IntStream.range(0, ranges.size())
+                .filter(range -> Position.epoch(ranges.after(range)) != Position.epoch(ranges.through(range)))
+                .mapToObj(ranges::partition)
+                .collect(Collectors.toSet());
+        PositionRanges unknown = ranges.onlyPartitions(spanning::contains);
+        return new Backlog(
+                ranges, unknown.isEmpty() ? ranges : ranges.minus(unknown).plus(findRows(unknown)));
+    }
+
+    /** From the first to the last row of each epoch. */
+    private PositionRanges findRows(PositionRanges ranges) {
         TableDefinition table = maker.table();
         ScanRequest request = new ScanRequest(
                 cutThrough(ranges, table),
@@ -49,7 +67,7 @@ final class History {
                 new ScanRequest.Fragment("raw", Statement.of(RUNS)));
         Deadline deadline = PieceMaker.workDeadline();
         PositionRanges.Builder rows = new PositionRanges.Builder();
-        try (BatchStream runs = parts.scans().scanLocally(request, deadline)) {
+        try (BatchStream runs = parts.scans().scan(request, deadline)) {
             Statement joined = new Statement(JOINED_RUNS, List.of(), Map.of("runs", new Input.Stream(runs)));
             for (ColumnBatch batch : parts.engine().run(joined, deadline).drain()) {
                 for (int row = 0; row < batch.rowCount(); row++) {
@@ -60,14 +78,14 @@ final class History {
                 }
             }
         }
-        return new Backlog(ranges, rows.build());
+        return rows.build();
     }
 
     Piece build(PositionRanges ranges) throws IOException {
         TableDefinition table = maker.table();
         Cut cut = cutThrough(ranges, table);
         ScanRequest request = new ScanRequest(cut, ranges, kind.inputColumns(table), List.of(), null);
-        try (BatchStream rows = parts.scans().scanLocally(request, PieceMaker.workDeadline())) {
+        try (BatchStream rows = parts.scans().scan(request, PieceMaker.workDeadline())) {
             return maker.build(new Input.Stream(rows), ranges, cut.floors().highest(), table);
         }
     }

@@ -15,6 +15,7 @@ import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keeper {
     private static final long SETTLE_MILLIS = 1_000;
+
+    /** So a successor makes again in a fraction of a second what a node of a large cluster had not saved. */
+    private static final int SAVES_PER_BACKFILL_STEP = 8;
 
     /** What a keeper shares with the stages beside it. */
     public record Shared(Neighbours parts, SavedPieces saved, Slabs slabs, Workers workers) {}
@@ -76,13 +80,13 @@ public final class Keeper {
         this.policy = new MergePolicy(
                 TimeUnit.MILLISECONDS.toNanos(settleMillis),
                 TimeUnit.MILLISECONDS.toNanos(saveMillis),
+                kind.limits().backfillStepRows() / SAVES_PER_BACKFILL_STEP,
                 kind.limits().fullBytes(),
                 kind.limits().longChain());
     }
 
     synchronized long shortenChain() throws IOException {
-        // A piece with rows from before and after a leader's move could not be handed over.
-        while (!state.isHandingOver()) {
+        while (true) {
             List<Chain.Link> links = new ArrayList<>(state.links());
             links.removeAll(saving);
             List<Chain.Link> run = policy.toMergeUnsaved(links, durable(), System.nanoTime());
@@ -92,7 +96,6 @@ public final class Keeper {
             }
             state.replace(run, merged);
         }
-        return Task.SLEEP;
     }
 
     /** Saves only durable rows: a restore from the store loses the others, and a piece could not give them up. */
@@ -101,7 +104,7 @@ public final class Keeper {
         try {
             if (run.isEmpty()) {
                 // Rows that are not durable yet need no polling: a new catalog version wakes this.
-                return policy.hasDurableStart(state.links(), durable()) ? settleMillis : Task.SLEEP;
+                return durableLinks().isEmpty() ? Task.SLEEP : settleMillis;
             }
             try (Piece piece = merge(run, true)) {
                 if (piece != null) {
@@ -115,12 +118,19 @@ public final class Keeper {
     }
 
     private synchronized List<Chain.Link> beginSaving() {
-        DerivationState.Savable savable = state.savable();
-        List<Chain.Link> due = savable.urgent().isEmpty()
-                ? policy.toSave(savable.all(), durable(), System.nanoTime())
-                : policy.withoutWaiting().toSave(savable.urgent(), durable(), System.nanoTime());
-        saving = parts.store().isKnownDown() ? List.of() : due;
+        ClusterState cluster = parts.cluster().state();
+        int leaders = Math.min(cluster.members().size(), maker.table().partitionCount());
+        saving = parts.store().isKnownDown()
+                ? List.of()
+                : policy.toSave(durableLinks(), state.manifest().boundary(), state.era(), leaders, System.nanoTime());
         return saving;
+    }
+
+    private List<Chain.Link> durableLinks() {
+        long[] durable = durable();
+        return state.links().stream()
+                .filter(link -> durable != null && link.piece().ranges().liesWithin(durable))
+                .toList();
     }
 
     private synchronized void endSaving() {

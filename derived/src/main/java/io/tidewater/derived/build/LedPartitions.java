@@ -1,78 +1,74 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.cluster.Assignment;
-import java.util.BitSet;
-import java.util.List;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
-/**
- * Which of a table's partitions this node leads, and which are in a <i>handover</i>: the few seconds after a leader has
- * moved, in which the old one saves the pieces that it has made and the new one saves none with that partition. Only the
- * work saved depends on it, since the manifest refuses whichever piece comes second. It reads no clock and is not thread-safe.
- */
+/** Which of a table's partitions this node leads, and whom it took them over from. It is not thread-safe. */
 final class LedPartitions {
-    private final long handoverNanos;
+    private final String self;
     private final int[] epochs;
-    private final BitSet led = new BitSet();
-    private final BitSet givenUp = new BitSet();
-    private final BitSet takenOver = new BitSet();
-    private long incarnation;
-    private long handoverEndsNanos;
+    private final String[] leaders;
 
-    /** @param broken partitions whose unsaved pieces must go, since they may have had any number of other leaders */
-    record Change(boolean hasGained, BitSet broken) {}
+    /** By partition, the former leaders that have yet to be asked what they hold. */
+    private final Map<Integer, String> unasked = new HashMap<>();
 
-    LedPartitions(int partitionCount, long handoverNanos) {
+    private long era;
+
+    LedPartitions(int partitionCount, String self) {
+        this.self = self;
         this.epochs = new int[partitionCount];
-        this.handoverNanos = handoverNanos;
+        this.leaders = new String[partitionCount];
+        forget();
     }
 
-    Change follow(List<Assignment> assignments, long newIncarnation, String nodeId, long nowNanos) {
-        boolean hasGained = false;
-        boolean wasHandingOver = isHandingOver();
-        BitSet broken = new BitSet();
-        for (int partition = 0; partition < epochs.length; partition++) {
-            Assignment assignment = assignments.get(partition);
-            boolean leads = assignment.leader().equals(nodeId);
-            int step = assignment.epoch() - epochs[partition];
-            boolean direct = newIncarnation == incarnation && step <= (givenUp.get(partition) ? 0 : 1);
-            broken.set(partition, !direct && (led.get(partition) || givenUp.get(partition)));
-            hasGained |= leads && !(direct && led.get(partition));
-            givenUp.set(partition, direct && !leads && (led.get(partition) || givenUp.get(partition)));
-            takenOver.set(partition, direct && leads && (!led.get(partition) || takenOver.get(partition)));
-            led.set(partition, leads);
-            epochs[partition] = assignment.epoch();
+    /** After a restore, nobody holds anything. */
+    void forget() {
+        Arrays.fill(epochs, -1);
+        Arrays.fill(leaders, "");
+        unasked.clear();
+    }
+
+    /** Takes news from the controller, or from a new leader that has heard it first. */
+    void follow(int partition, int epoch, String leader) {
+        if (epoch < epochs[partition] || (epoch == epochs[partition] && leader.equals(leaders[partition]))) {
+            return;
         }
-        incarnation = newIncarnation;
-        if (!wasHandingOver) {
-            handoverEndsNanos = nowNanos + handoverNanos;
+        boolean led = leads(partition);
+        String former = leaders[partition];
+        epochs[partition] = epoch;
+        leaders[partition] = leader;
+        if (led || leads(partition)) {
+            era++;
         }
-        return new Change(hasGained, broken);
+        if (!leads(partition)) {
+            unasked.remove(partition);
+        } else if (!led && !former.isEmpty()) {
+            unasked.put(partition, former);
+        }
     }
 
     boolean leads(int partition) {
-        return led.get(partition);
+        return leaders[partition].equals(self);
     }
 
-    boolean isHandingOver() {
-        return !givenUp.isEmpty() || !takenOver.isEmpty();
+    int epoch(int partition) {
+        return epochs[partition];
     }
 
-    boolean hasGivenUpSome(PositionRanges ranges) {
-        return !ranges.onlyPartitions(givenUp::get).isEmpty();
+    /** See {@link Chain.Series}. */
+    long era() {
+        return era;
     }
 
-    boolean hasTakenOverSome(PositionRanges ranges) {
-        return !ranges.onlyPartitions(takenOver::get).isEmpty();
+    Map<Integer, String> unasked() {
+        return Collections.unmodifiableMap(unasked);
     }
 
-    /** Returns whether the handover has just run out. */
-    boolean endHandoverIfDue(long nowNanos) {
-        if (!isHandingOver() || nowNanos - handoverEndsNanos < 0) {
-            return false;
+    void asked(int partition, int epoch) {
+        if (epoch == epochs[partition]) {
+            unasked.remove(partition);
         }
-        givenUp.clear();
-        takenOver.clear();
-        return true;
     }
 }

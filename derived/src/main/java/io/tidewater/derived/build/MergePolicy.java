@@ -5,17 +5,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses which pieces to merge and to save.
  *
  * @param settleNanos a piece is left alone this long, so that cuts chosen just before it was made can use its neighbours
- * @param saveNanos a chain is saved once its oldest piece is this old
+ * @param saveNanos a chain is saved once its oldest piece is this old, or later in a large cluster
+ * @param manyRows that many rows are saved as soon in a large cluster as in a small one
  * @param fullBytes merges aim at this size, and a piece of half of it is not merged again
  * @param longChain beyond this many unsaved pieces, even large ones are merged
  */
-record MergePolicy(long settleNanos, long saveNanos, long fullBytes, int longChain) {
+record MergePolicy(long settleNanos, long saveNanos, long manyRows, long fullBytes, int longChain) {
+    /** More leaders than these wait longer in proportion, so the saves of a stage grow with its rows and not with its nodes. */
+    private static final int LEADERS_PER_INTERVAL = 20;
+
     private static final int CHAIN_FAN_IN = 10;
     private static final int SHORT_CHAIN = 24;
 
@@ -27,25 +32,35 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes, int longCha
 
     private static final long FIRST_TIER_BYTES = 64 << 10;
 
-    /** The start of the chain that should now be saved as one piece; often none of it. */
-    List<Chain.Link> toSave(List<Chain.Link> chain, long @Nullable [] durable, long nowNanos) {
-        int ready = settled(chain.subList(0, durablePrefix(chain, durable)), nowNanos);
+    /**
+     * The links that should now be saved as one piece; often none.
+     *
+     * @param era the current one. After a move the new leader waits for the pieces of the old, and a new replica lacks
+     *     their rows, so those are saved at once
+     */
+    List<Chain.Link> toSave(List<Chain.Link> durable, long[] boundary, long era, int leaders, long nowNanos) {
+        boolean isUrgent = durable.stream().anyMatch(link -> link.series().era() != era);
+        List<Chain.Link> ready = Chain.followingOn(
+                durable.stream()
+                        .filter(link -> isUrgent || isSettled(link, nowNanos))
+                        .toList(),
+                boundary);
         long bytes = 0;
-        int count = 0;
-        while (count < ready && bytes < fullBytes) {
-            bytes += chain.get(count++).piece().sizeBytes();
+        for (int count = 1; count <= ready.size(); count++) {
+            bytes += ready.get(count - 1).piece().sizeBytes();
+            List<Chain.Link> full =
+                    bytes < fullBytes ? List.of() : Chain.followingOn(ready.subList(0, count), boundary);
+            if (!full.isEmpty()) {
+                return full;
+            }
         }
-        boolean due =
-                count > 0 && (bytes >= fullBytes || nowNanos - chain.getFirst().firstNanos() >= saveNanos);
-        return due ? chain.subList(0, count) : List.of();
-    }
-
-    MergePolicy withoutWaiting() {
-        return new MergePolicy(0, 0, fullBytes, longChain);
-    }
-
-    boolean hasDurableStart(List<Chain.Link> chain, long @Nullable [] durable) {
-        return durablePrefix(chain, durable) > 0;
+        if (ready.isEmpty() || ready.stream().anyMatch(link -> link.series().era() != era)) {
+            return ready;
+        }
+        long intervals = Backlog.rowsAtLeast(Chain.rangesOf(ready)) >= manyRows
+                ? 1
+                : Math.ceilDiv(leaders, LEADERS_PER_INTERVAL);
+        return nowNanos - ready.getFirst().firstNanos() >= intervals * saveNanos ? ready : List.of();
     }
 
     /** The run of unsaved pieces that stands for the least time, if the chain is long enough to slow reads. */
@@ -54,19 +69,23 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes, int longCha
             return List.of();
         }
         long maxBytes = chain.size() > longChain ? 2 * fullBytes : CHEAP_MERGE_BYTES;
-        int durableCount = durablePrefix(chain, durable);
         List<Chain.Link> best = List.of();
         long fewestSteps = Long.MAX_VALUE;
-        for (int end = settled(chain, nowNanos); end >= CHAIN_FAN_IN; end--) {
-            List<Chain.Link> run = chain.subList(end - CHAIN_FAN_IN, end);
-            long steps = run.stream().mapToLong(Chain.Link::steps).sum();
-            long bytes =
-                    run.stream().mapToLong(link -> link.piece().sizeBytes()).sum();
-            // Joining durable rows to later ones would keep them from being saved.
-            boolean straddles = end - CHAIN_FAN_IN < durableCount && durableCount < end;
-            if (steps <= fewestSteps && bytes <= maxBytes && !straddles) {
-                best = run;
-                fewestSteps = steps;
+        for (List<Chain.Link> series : chain.stream()
+                .collect(Collectors.groupingBy(Chain.Link::series))
+                .values()) {
+            int durableCount = durablePrefix(series, durable);
+            int settled = (int)
+                    series.stream().takeWhile(link -> isSettled(link, nowNanos)).count();
+            for (int end = settled; end >= CHAIN_FAN_IN; end--) {
+                List<Chain.Link> run = series.subList(end - CHAIN_FAN_IN, end);
+                long steps = run.stream().mapToLong(Chain.Link::steps).sum();
+                // Joining durable rows to later ones would keep them from being saved.
+                boolean straddles = end - CHAIN_FAN_IN < durableCount && durableCount < end;
+                if (steps <= fewestSteps && Chain.sizeBytes(run) <= maxBytes && !straddles) {
+                    best = run;
+                    fewestSteps = steps;
+                }
             }
         }
         return best;
@@ -101,10 +120,8 @@ record MergePolicy(long settleNanos, long saveNanos, long fullBytes, int longCha
         return tier;
     }
 
-    private int settled(List<Chain.Link> chain, long nowNanos) {
-        return (int) chain.stream()
-                .takeWhile(link -> nowNanos - link.lastNanos() >= settleNanos)
-                .count();
+    private boolean isSettled(Chain.Link link, long nowNanos) {
+        return nowNanos - link.lastNanos() >= settleNanos;
     }
 
     private static int durablePrefix(List<Chain.Link> chain, long @Nullable [] durable) {

@@ -3,6 +3,7 @@ package io.tidewater.derived.build;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.Expiry;
 import io.tidewater.derived.piece.Piece;
@@ -10,6 +11,7 @@ import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.derived.piece.Slabs;
 import io.tidewater.scan.engine.Input;
+import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -43,6 +45,26 @@ public final class PieceMaker {
 
     TableDefinition table() {
         return parts.cluster().state().table(tableId).definition();
+    }
+
+    /** Of as much of the ranges as the hot tier has and one step takes. Null if that is nothing, or if a row fails. */
+    @Nullable
+    Piece buildFromHotTier(PositionRanges wanted) throws IOException {
+        if (wanted.isEmpty()) {
+            return null;
+        }
+        try (HotRows hot = parts.hotTier().pin(tableId, wanted, kind.limits().liveStepBytes())) {
+            TableDefinition table = table();
+            Input rows = hot.batches().isEmpty()
+                    ? null
+                    : new Input.TableRows(kind.inputColumns(table), hot.batches(), List.of());
+            return hot.covered().isEmpty() ? null : build(rows, hot.covered(), Floors.NO_TIME, table);
+        } catch (TidewaterException e) {
+            if (e.code().isTransient()) {
+                throw e;
+            }
+            return null;
+        }
     }
 
     /** @param rows all those in the ranges, apart from any below the floor; null if there are none */

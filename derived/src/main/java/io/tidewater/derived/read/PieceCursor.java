@@ -87,7 +87,7 @@ final class PieceCursor implements AutoCloseable {
                 && (startsWithin(cover.left(), manifest.boundary())
                         || !replaced(manifest).isEmpty());
         if (isPlanOld && !makeUpForOldPlan(manifest, cover)) {
-            return new ReadProtocol.Opened(manifest.version(), null);
+            return new ReadProtocol.Opened(manifest.version(), null, snapshot.loans());
         }
         if (manifest.version() < plan.manifestVersion()
                 && !share.tail().advance(manifest.boundary().clone())) {
@@ -104,7 +104,7 @@ final class PieceCursor implements AutoCloseable {
         hotBlocks.addAll(hot.blocks());
         hotLastFieldId = hot.lastFieldId();
         uncovered = cover.left().minus(hot.ranges());
-        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, next(cursorId));
+        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, next(cursorId), snapshot.loans());
     }
 
     /** In a large cluster some node saves or merges all the time, so a plan that is a few seconds old must still do. */

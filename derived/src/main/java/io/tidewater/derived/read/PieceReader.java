@@ -6,6 +6,7 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.build.Loan;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.Selection;
@@ -13,13 +14,13 @@ import io.tidewater.derived.piece.Sieve;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.scan.engine.BatchStream;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,18 +98,21 @@ public final class PieceReader {
                 .filter(piece -> sieve.mayMatch(piece.bounds()))
                 .toList();
         Shares shares = new Shares(parts, stage.id(), manifest, request.cut, request.selection, failed, deadline);
-        List<Shares.Asked> all = shares.ask(tail, saved, version);
-        BitSet assigned = new BitSet();
-        for (Shares.Asked asked : all) {
-            PositionRanges own = asked.share().tail();
-            IntStream.range(0, own.size()).forEach(range -> assigned.set(own.partition(range)));
-        }
-        PositionRanges unassigned = tail.onlyPartitions(partition -> !assigned.get(partition));
-        PieceRows rows = new PieceRows(request.columns, shares, unassigned, request.rest);
+        List<Loan> loans = stage.heardLoans();
+        Shares.Tails tails = shares.divide(tail, loans);
+        List<Shares.Asked> all = shares.ask(tails, saved, version);
+        PieceRows rows = new PieceRows(request.columns, shares, tails.unassigned(), request.rest);
         all.forEach(asked -> rows.add(asked.node(), asked.share(), asked.firstPage()));
         boolean holds = false;
         try {
-            holds = holds(all, shares, stage, manifest, deadline);
+            List<Loan> heard = new ArrayList<>();
+            holds = holds(all, shares, stage, manifest, heard, deadline);
+            stage.hearLoans(heard);
+            if (holds && version != ReadProtocol.FINAL_PLAN && !loans.containsAll(heard)) {
+                // A holder that is not asked for its loan cannot use any piece with a part of it.
+                holds = tails.equals(shares.divide(
+                        tail, Stream.concat(loans.stream(), heard.stream()).toList()));
+            }
             return holds ? rows : null;
         } finally {
             if (!holds) {
@@ -119,7 +123,12 @@ public final class PieceReader {
 
     /** Waits for every first reply. A plan that is stale, or whose saved pieces may be lost, is dropped before any row is out. */
     private static boolean holds(
-            List<Shares.Asked> all, Shares shares, Derivation stage, Manifest manifest, Deadline deadline) {
+            List<Shares.Asked> all,
+            Shares shares,
+            Derivation stage,
+            Manifest manifest,
+            List<Loan> heard,
+            Deadline deadline) {
         boolean hasFailed = false;
         boolean mayHaveLostPiece = false;
         String newestNode = "";
@@ -129,6 +138,7 @@ public final class PieceReader {
             try {
                 ReadProtocol.Opened opened = deadline.await(asked.reply());
                 isStale |= opened.first() == null;
+                heard.addAll(opened.loans());
                 if (opened.manifestVersion() > newestVersion) {
                     newestVersion = opened.manifestVersion();
                     newestNode = asked.node();
@@ -146,7 +156,7 @@ public final class PieceReader {
         if (isStale) {
             stage.learnFrom(newestNode, newestVersion, deadline);
         } else if (newestVersion > manifest.version()) {
-            stage.learnSoonFrom(newestNode);
+            stage.refreshSoon();
         }
         if (mayHaveLostPiece) {
             stage.reloadManifest();

@@ -5,6 +5,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.derived.build.Loan;
 import io.tidewater.derived.piece.Bounds;
 import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.store.Manifest;
@@ -46,8 +47,9 @@ final class ReadProtocol {
     /**
      * @param manifestVersion of the node's own manifest if that has changed its share, and otherwise 0
      * @param first null if that manifest has made the share stale
+     * @param loans those that the node has given or taken
      */
-    record Opened(long manifestVersion, @Nullable Page first) {}
+    record Opened(long manifestVersion, @Nullable Page first, List<Loan> loans) {}
 
     /**
      * How much of a share the pages so far stand for, so that others can do the rest.
@@ -102,14 +104,22 @@ final class ReadProtocol {
                     in.readBoolean() ? new Progress(Codecs.RANGES.decode(in), in.readInt(), in.readInt()) : null,
                     in.readLong()));
 
+    private static final Codec<List<Loan>> LOANS = Codecs.listOf(Codecs.of(
+            (loan, out) -> {
+                Codecs.TEXT.encode(loan.holder(), out);
+                Codecs.RANGES.encode(loan.ranges(), out);
+            },
+            in -> new Loan(Codecs.TEXT.decode(in), Codecs.RANGES.decode(in))));
+
     private static final Codec<Opened> OPENED = Codecs.of(
             (opened, out) -> {
                 out.writeLong(opened.manifestVersion).writeBoolean(opened.first != null);
                 if (opened.first != null) {
                     PAGE.encode(opened.first, out);
                 }
+                LOANS.encode(opened.loans, out);
             },
-            in -> new Opened(in.readLong(), in.readBoolean() ? PAGE.decode(in) : null));
+            in -> new Opened(in.readLong(), in.readBoolean() ? PAGE.decode(in) : null, LOANS.decode(in)));
 
     static final GroupMethod<Plan, Share, Opened> OPEN =
             new GroupMethod<>(610, "read pieces", Codec.of(Plan.class), SHARE, OPENED);

@@ -3,6 +3,7 @@ package io.tidewater.derived.read;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.derived.build.Loan;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.store.Manifest;
@@ -67,20 +68,40 @@ final class Shares {
         this.deadline = deadline;
     }
 
-    /** Asks the leaders that run for their parts of the tail, and the owners for the saved pieces, newest first. */
-    List<Asked> ask(PositionRanges tail, List<Manifest.Entry> saved, long manifestVersion) {
+    /** @param unassigned what no running node holds */
+    record Tails(Map<String, PositionRanges> byNode, PositionRanges unassigned) {}
+
+    /** Gives the ranges after the manifest's boundary to the holders of loans, and the rest to their leaders. */
+    Tails divide(PositionRanges tail, List<Loan> loans) {
         ClusterState state = parts.cluster().state();
         TablePlacement table = state.table(cut.tableId());
-        Owners owners = Owners.of(state, failed, parts.node().nodeId());
-        Map<String, PositionRanges.Builder> tails = new HashMap<>();
-        for (int range = 0; range < tail.size(); range++) {
-            tails.computeIfAbsent(table.leader(tail.partition(range)), _ -> new PositionRanges.Builder())
-                    .add(tail.partition(range), tail.after(range), tail.through(range));
+        Set<String> running = Owners.of(state, failed, parts.node().nodeId()).running();
+        Map<String, PositionRanges> byNode = new HashMap<>();
+        PositionRanges rest = tail;
+        for (Loan loan : loans) {
+            PositionRanges lent = loan.ranges().intersect(rest);
+            if (!lent.isEmpty() && running.contains(loan.holder())) {
+                byNode.merge(loan.holder(), lent, PositionRanges::plus);
+                rest = rest.minus(lent);
+            }
         }
-        tails.keySet().retainAll(owners.running());
+        Map<String, PositionRanges.Builder> led = new HashMap<>();
+        PositionRanges.Builder unassigned = new PositionRanges.Builder();
+        for (int range = 0; range < rest.size(); range++) {
+            String leader = table.leader(rest.partition(range));
+            (running.contains(leader) ? led.computeIfAbsent(leader, _ -> new PositionRanges.Builder()) : unassigned)
+                    .add(rest.partition(range), rest.after(range), rest.through(range));
+        }
+        led.forEach((node, ranges) -> byNode.merge(node, ranges.build(), PositionRanges::plus));
+        return new Tails(byNode, unassigned.build());
+    }
+
+    /** Asks for the tails, and the owners for the saved pieces, newest first. */
+    List<Asked> ask(Tails tails, List<Manifest.Entry> saved, long manifestVersion) {
+        Owners owners = Owners.of(parts.cluster().state(), failed, parts.node().nodeId());
         List<Map<String, ReadProtocol.Share>> rounds = new ArrayList<>(List.of(new HashMap<>()));
-        tails.forEach(
-                (node, ranges) -> rounds.getFirst().put(node, new ReadProtocol.Share(ranges.build(), List.of(), 0)));
+        tails.byNode.forEach(
+                (node, ranges) -> rounds.getFirst().put(node, new ReadProtocol.Share(ranges, List.of(), 0)));
         saved.reversed().stream().collect(Collectors.groupingBy(owners::of)).forEach((node, pieces) -> {
             List<List<Manifest.Entry>> divided = divide(pieces);
             for (int round = 0; round < divided.size(); round++) {

@@ -14,6 +14,7 @@ import io.tidewater.spi.task.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +26,16 @@ import org.jspecify.annotations.Nullable;
  * of all that have come. That only spares the store a race between every node: two committers at once are safe.
  */
 public final class Manifests implements AutoCloseable {
-    public record Commit(StageId stage, Edit edit) {}
+    /** @param knownVersion of the asking node's manifest, here and below */
+    public record Commit(StageId stage, Edit edit, long knownVersion) {}
 
-    public static final Method<Commit, Manifest> COMMIT =
-            Method.of(600, "commit pieces", Method.Lane.BULK, Commit.class, Manifest.class);
-    public static final Method<StageId, Manifest> KNOWN =
-            Method.of(601, "known pieces", Method.Lane.BULK, StageId.class, Manifest.class);
+    public record Question(StageId stage, long knownVersion) {}
+
+    public static final Method<Commit, ManifestLog.News> COMMIT =
+            Method.of(600, "commit pieces", Method.Lane.BULK, Commit.class, ManifestLog.News.class);
+
+    public static final Method<Question, ManifestLog.News> KNOWN =
+            Method.of(601, "known pieces", Method.Lane.BULK, Question.class, ManifestLog.News.class);
 
     private static final long COMMIT_MILLIS = 20_000;
     private static final long LOAD_MILLIS = 2_000;
@@ -38,13 +43,15 @@ public final class Manifests implements AutoCloseable {
 
     private record Stored(Manifest manifest, @Nullable String etag) {}
 
-    private record Waiting(Edit edit, CompletableFuture<Manifest> outcome) {}
+    private record Waiting(Commit commit, CompletableFuture<ManifestLog.News> outcome) {}
 
     private final StageId id;
     private final int partitionCount;
     private final ObjectStore store;
     private final Cluster cluster;
     private final Peers peers;
+    private final String self;
+    private final ManifestLog log = new ManifestLog();
     private final Consumer<Manifest> committed;
     private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING_EDITS);
     private final Task committing;
@@ -60,45 +67,54 @@ public final class Manifests implements AutoCloseable {
         this.cluster = parts.cluster();
         this.peers = parts.node().peers();
         this.committed = committed;
+        this.self = parts.node().nodeId();
         this.committing = parts.node()
                 .background()
                 .task("Committing " + id.manifestKey(), id.tableId(), workers.waiting, this::commitWaiting);
     }
 
-    /** The store's manifest, or while that is down the committer's. */
+    /** The committer's manifest. The store's is read by the committer itself, and when that does not answer. */
     public Manifest load() {
-        Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
-        if (!store.isKnownDown()) {
+        String committer = committer();
+        if (!committer.equals(self)
+                && Owners.of(cluster.state(), Set.of(), self).running().contains(committer)) {
             try {
-                return read(deadline).manifest;
-            } catch (TidewaterException e) {
-                if (!e.code().isTransient()) {
-                    throw e;
-                }
+                return knownBy(committer, Deadline.afterMillis(LOAD_MILLIS));
+            } catch (TidewaterException _) {
+                // It has just started, or is about to be replaced.
             }
         }
-        return askCommitter(KNOWN, id, Deadline.afterMillis(LOAD_MILLIS));
+        if (store.isKnownDown()) {
+            return knownBy(self, Deadline.afterMillis(LOAD_MILLIS));
+        }
+        return log.learn(ManifestLog.News.of(read(Deadline.afterMillis(LOAD_MILLIS)).manifest));
     }
 
     public Manifest knownBy(String node, Deadline deadline) {
-        Deadline soon = deadline.atMostMillis(LOAD_MILLIS);
-        return soon.await(peers.call(node, KNOWN, id, soon.remainingMillis()));
+        return ask(node, KNOWN, new Question(id, log.version()), deadline.atMostMillis(LOAD_MILLIS));
     }
 
     /** Returns a manifest that has the edit, or to which it did not apply. After a failure it may still be made. */
     public Manifest commit(Edit edit) {
-        return askCommitter(COMMIT, new Commit(id, edit), Deadline.afterMillis(COMMIT_MILLIS));
+        return ask(committer(), COMMIT, new Commit(id, edit, log.version()), Deadline.afterMillis(COMMIT_MILLIS));
     }
 
-    private <Q> Manifest askCommitter(Method<Q, Manifest> method, Q request, Deadline deadline) {
-        String committer = cluster.state().table(id.tableId()).committer();
-        return deadline.await(peers.call(committer, method, request, deadline.remainingMillis()));
+    private String committer() {
+        return cluster.state().table(id.tableId()).committer();
+    }
+
+    private <Q> Manifest ask(String node, Method<Q, ManifestLog.News> method, Q request, Deadline deadline) {
+        return log.learn(deadline.await(peers.call(node, method, request, deadline.remainingMillis())));
+    }
+
+    public ManifestLog.News answer(Question question) {
+        return log.since(question.knownVersion);
     }
 
     /** Commits an edit on this node. It does not block. */
-    public CompletableFuture<Manifest> accept(Edit edit) {
-        CompletableFuture<Manifest> outcome = new CompletableFuture<>();
-        if (!waiting.offer(new Waiting(edit, outcome))) {
+    public CompletableFuture<ManifestLog.News> accept(Commit commit) {
+        CompletableFuture<ManifestLog.News> outcome = new CompletableFuture<>();
+        if (!waiting.offer(new Waiting(commit, outcome))) {
             outcome.completeExceptionally(
                     new TidewaterException(ErrorCode.OVERLOADED, "Too many pieces are waiting for the store"));
         }
@@ -111,9 +127,9 @@ public final class Manifests implements AutoCloseable {
         waiting.drainTo(batch);
         if (!batch.isEmpty()) {
             try {
-                Manifest result = write(batch.stream().map(Waiting::edit).toList());
-                committed.accept(result);
-                batch.forEach(one -> one.outcome.complete(result));
+                committed.accept(log.learn(
+                        write(batch.stream().map(one -> one.commit.edit).toList())));
+                batch.forEach(one -> one.outcome.complete(log.since(one.commit.knownVersion)));
             } catch (RuntimeException e) {
                 batch.forEach(one -> one.outcome.completeExceptionally(e));
             }
@@ -121,25 +137,31 @@ public final class Manifests implements AutoCloseable {
         return Task.SLEEP;
     }
 
-    private Manifest write(List<Edit> edits) {
+    private ManifestLog.News write(List<Edit> edits) {
         Deadline deadline = Deadline.afterMillis(COMMIT_MILLIS);
         while (!deadline.hasPassed()) {
             Stored remembered = written;
             written = null;
             Stored current = remembered == null ? read(deadline) : remembered;
             Manifest edited = current.manifest;
+            List<Edit> applied = new ArrayList<>();
             for (Edit edit : edits) {
-                edited = edit.applyTo(edited);
+                Manifest next = edit.applyTo(edited);
+                if (next.version() != edited.version()) {
+                    applied.add(edit);
+                }
+                edited = next;
             }
-            if (edited.version() != current.manifest.version()) {
+            ManifestLog.News news = new ManifestLog.News(current.manifest, current.manifest.version(), applied);
+            if (!applied.isEmpty()) {
                 Optional<String> etag = store.putIf(id.manifestKey(), Records.toBytes(edited), current.etag, deadline);
                 if (etag.isPresent()) {
                     written = new Stored(edited, etag.get());
-                    return edited;
+                    return news;
                 }
             } else if (remembered == null) {
                 // Only a manifest fresh from the store can show that the edits are in it, or never will be.
-                return edited;
+                return news;
             }
         }
         throw new TidewaterException(

@@ -15,20 +15,51 @@ import org.junit.jupiter.api.Test;
 class ChainTest {
     private static final long SETTLE = 10;
     private static final long SAVE_AFTER = 100;
+    private static final long MANY_ROWS = 1_000;
+    private static final Chain.Series LIVE = new Chain.Series(0, false);
 
-    private final Chain chain = new Chain(new long[2]);
-    private final MergePolicy policy = new MergePolicy(SETTLE, SAVE_AFTER, 512 << 20, 400);
+    private final Chain chain = new Chain();
+    private final MergePolicy policy = new MergePolicy(SETTLE, SAVE_AFTER, MANY_ROWS, 512 << 20, 400);
 
     @Test
-    void whenAnotherNodeSavesFirstThePiecesThatOverlapAreLetGo() {
+    void whenAnotherNodeSavesFirstOnlyThePiecesThatOverlapAreLetGo() {
         List<Piece> pieces = List.of(piece(0, 0, 5), piece(0, 5, 9), piece(1, 0, 4), piece(0, 9, 12));
-        pieces.forEach(piece -> chain.append(piece, 0));
+        pieces.forEach(piece -> chain.append(piece, LIVE, 0));
 
-        assertThat(chain.rebase(new long[] {5, 2})).containsExactly(pieces.get(0), pieces.get(2), pieces.get(3));
+        assertThat(chain.rebase(new long[] {5, 2})).containsExactly(pieces.get(0), pieces.get(2));
 
-        assertThat(chain.ends()).containsExactly(9, 2);
-        assertThat(chain.append(piece(0, 12, 15), 0)).isFalse();
-        assertThat(chain.append(piece(1, 2, 4), 0)).isTrue();
+        assertThat(chain.held()).isEqualTo(PositionRanges.of(0, 5, 12));
+        assertThat(chain.append(piece(0, 11, 15), LIVE, 0)).isFalse();
+        assertThat(chain.append(piece(1, 1, 4), LIVE, 0)).isFalse();
+        assertThat(chain.append(piece(1, 2, 4), LIVE, 0)).isTrue();
+    }
+
+    @Test
+    void piecesBehindAGapWaitUntilItIsFilled() {
+        long[] boundary = {0, 0};
+        chain.append(piece(0, 0, 5), LIVE, 0);
+        chain.append(EmptyPieces.of(PositionRanges.between(new long[] {5, 7}, new long[] {8, 9})), LIVE, 0);
+        chain.append(piece(0, 8, 10), LIVE, 0);
+        assertThat(Chain.followingOn(chain.links(), boundary))
+                .containsExactly(chain.links().getFirst());
+
+        chain.append(piece(1, 0, 7), new Chain.Series(0, true), 0);
+        assertThat(Chain.followingOn(chain.links(), boundary)).hasSize(4);
+    }
+
+    @Test
+    void aLargeClusterSavesByRowsOrAfterAMove() {
+        long[] boundary = {0, 0};
+        chain.append(piece(0, 0, 5), LIVE, 0);
+        assertThat(policy.toSave(chain.links(), boundary, 0, 3, SAVE_AFTER)).hasSize(1);
+        assertThat(policy.toSave(chain.links(), boundary, 0, 1_000, 49 * SAVE_AFTER))
+                .isEmpty();
+        assertThat(policy.toSave(chain.links(), boundary, 0, 1_000, 50 * SAVE_AFTER))
+                .hasSize(1);
+        assertThat(policy.toSave(chain.links(), boundary, 1, 1_000, 1)).hasSize(1);
+
+        chain.append(piece(0, 5, MANY_ROWS), LIVE, 0);
+        assertThat(policy.toSave(chain.links(), boundary, 0, 1_000, SAVE_AFTER)).hasSize(2);
     }
 
     @Test
@@ -36,12 +67,15 @@ class ChainTest {
         long[] durable = {0, 0};
         long saved = 0;
         for (long now = 1; now <= 3_000; now++) {
-            chain.append(piece(0, now - 1, now), now);
+            chain.append(piece(0, now - 1, now), LIVE, now);
             // Rows become durable every 150 steps, except during a long outage.
             if (now % 150 == 0 && (now < 1_000 || now > 2_500)) {
                 durable[0] = now - 3;
             }
-            for (Chain.Link link : policy.toSave(chain.links(), durable, now)) {
+            List<Chain.Link> ready = chain.links().stream()
+                    .filter(link -> link.piece().ranges().liesWithin(durable))
+                    .toList();
+            for (Chain.Link link : policy.toSave(ready, new long[] {saved, 0}, 0, 3, now)) {
                 saved = link.piece().ranges().through(0);
                 assertThat(saved).isLessThanOrEqualTo(Math.min(durable[0], now - SETTLE));
             }

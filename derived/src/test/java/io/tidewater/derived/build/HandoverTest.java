@@ -2,73 +2,89 @@ package io.tidewater.derived.build;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.derived.piece.Bounds;
 import io.tidewater.derived.piece.EmptyPieces;
 import io.tidewater.derived.store.Manifest;
-import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.cluster.Assignment;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** This node leads partitions 0 and 1 of three, and has an unsaved piece of both. */
+/** Partition 1 of two moves from a node with an unsaved piece of both to another. */
 class HandoverTest {
-    private static final long HANDOVER_NANOS = 100;
+    private static final long OLD_END = Position.of(1, 10);
+    private static final long NEW_END = Position.of(2, 5);
+    private static final List<Assignment> BEFORE = List.of(led(1, "old"), led(1, "old"));
+    private static final List<Assignment> AFTER = List.of(led(1, "old"), led(2, "new"));
 
-    private final DerivationState state = new DerivationState(new long[3], Runnable::run, HANDOVER_NANOS);
+    private final DerivationState older = start("old");
+    private final DerivationState newer = start("new");
 
     @BeforeEach
-    void start() {
-        state.follow(List.of(led(1, "me"), led(1, "me"), led(1, "other")), 1, "me", 0);
-        state.learn(Manifest.empty(3));
-        append(10, 10, 0);
+    void move() {
+        append(older, PositionRanges.upTo(new long[] {OLD_END, OLD_END}));
+        assertThat(newer.follow(AFTER, 1)).isTrue();
+        newer.pass(new long[] {-1, NEW_END});
     }
 
     @Test
-    void aTradeKeepsTheOldPiecesAndSavesThemAheadOfThoseWithTheNewPartition() {
-        trade();
-        append(20, 0, 5);
-        assertThat(state.savable().all()).hasSize(1).isEqualTo(state.savable().urgent());
-
-        Manifest.Entry saved = new Manifest.Entry(new StageId(1, 1).newPieceKey(0), 8, "me", Bounds.UNKNOWN);
-        state.learn(state.manifest().append(state.links().getFirst().piece().ranges(), saved, Floors.NO_TIME));
-        assertThat(state.dropStale(HANDOVER_NANOS)).isFalse();
-        assertThat(state.ends()).containsExactly(20, 10, 5);
-        assertThat(state.savable().all()).hasSize(1);
-        assertThat(state.savable().urgent()).isEmpty();
+    void theNewLeaderFillsOnlyWhatTheOldOneLacks() {
+        assertThat(newer.gapsToFill()).isEqualTo(PositionRanges.EMPTY);
+        borrow();
+        assertThat(newer.gapsToFill()).isEqualTo(PositionRanges.of(1, OLD_END, NEW_END));
+        assertThat(newer.reached()[1]).isEqualTo(OLD_END);
     }
 
     @Test
-    void piecesThatAreNotSavedInTimeAreMadeAgain() {
-        trade();
-        assertThat(state.dropStale(HANDOVER_NANOS - 1)).isFalse();
-        assertThat(state.dropStale(HANDOVER_NANOS)).isTrue();
-        assertThat(state.ends()).containsExactly(0, 0, 0);
+    void aNodeThatHasLentMakesNoMoreOfThePartitionThoughTheControllersNewsIsLate() {
+        borrow();
+        older.follow(BEFORE, 1);
+        append(older, PositionRanges.of(1, OLD_END, OLD_END + 1));
+        assertThat(older.links()).hasSize(1);
+        assertThat(older.snapshot(false).loans()).containsExactly(new Loan("old", PositionRanges.of(1, 0, OLD_END)));
     }
 
     @Test
-    void aSecondMoveEndsTheHandover() {
-        trade();
-        state.follow(List.of(led(1, "me"), led(3, "me"), led(2, "me")), 1, "me", 1);
-        assertThat(state.links()).isEmpty();
+    void aLoanThatIsLostBecomesAGapAndLaterPiecesStay() {
+        borrow();
+        append(newer, newer.gapsToFill());
+        older.drop(_ -> true);
+        borrow();
+        assertThat(newer.gapsToFill()).isEqualTo(PositionRanges.of(1, 0, OLD_END));
+        assertThat(newer.links()).hasSize(1);
+        assertThat(newer.reached()[1]).isEqualTo(NEW_END);
     }
 
     @Test
-    void aRestoreEndsTheHandover() {
-        state.follow(List.of(led(2, "other"), led(2, "other"), led(1, "other")), 1, "me", 0);
-        state.follow(List.of(led(2, "other"), led(2, "other"), led(1, "other")), 2, "me", 1);
-        assertThat(state.links()).isEmpty();
+    void newRowsDoNotWaitForAGap() {
+        assertThat(newer.slice(new long[] {-1, NEW_END + 3})).isEqualTo(PositionRanges.of(1, NEW_END, NEW_END + 3));
     }
 
-    private void trade() {
-        state.follow(List.of(led(1, "me"), led(2, "other"), led(2, "me")), 1, "me", 0);
+    @Test
+    void aRestoreEndsPiecesAndLoans() {
+        borrow();
+        older.follow(AFTER, 2);
+        newer.follow(AFTER, 2);
+        assertThat(older.links()).isEmpty();
+        assertThat(newer.borrowed()).isEmpty();
     }
 
-    private void append(long... through) {
-        PositionRanges ranges = PositionRanges.between(state.ends(), through);
-        state.append(EmptyPieces.of(ranges), 0);
+    private void borrow() {
+        Map<Integer, Integer> epochs = newer.inquiries().get("old");
+        newer.borrow(older.lend(epochs, "new"), List.of(epochs));
+    }
+
+    private static DerivationState start(String node) {
+        DerivationState state = new DerivationState(node, new long[2], Runnable::run);
+        state.follow(BEFORE, 1);
+        state.learn(Manifest.empty(2));
+        return state;
+    }
+
+    private static void append(DerivationState state, PositionRanges ranges) {
+        state.append(EmptyPieces.of(ranges), false, 0);
     }
 
     private static Assignment led(int epoch, String leader) {

@@ -39,7 +39,7 @@ class ManifestTest {
                 new Edit.Admit(2),
                 new Edit.Lose(first.key()));
         for (Edit edit : edits) {
-            Edit sent = Records.fromBytes(Records.toBytes(new Manifests.Commit(STAGE, edit)), Manifests.Commit.class)
+            Edit sent = Records.fromBytes(Records.toBytes(new Manifests.Commit(STAGE, edit, 0)), Manifests.Commit.class)
                     .edit();
             Manifest once = Manifest.parse(Records.toBytes(sent.applyTo(manifest)));
             assertThat(once.version()).isEqualTo(manifest.version() + 1);

@@ -219,6 +219,11 @@ public final class LogNode {
         vouching.prove(tableId, leaderId, answer);
     }
 
+    /** See {@link io.tidewater.spi.log.HotTier#keepAfter}. */
+    public void keepAfter(long tableId, long @Nullable [] positions) {
+        trimmer.keepAfter(tableId, positions);
+    }
+
     /** See {@link io.tidewater.spi.log.SealSource#markDurable}. */
     public void markDurable(long tableId, List<LogMark> ends) {
         for (int number = 0; number < ends.size(); number++) {

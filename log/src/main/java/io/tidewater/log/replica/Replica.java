@@ -324,6 +324,12 @@ public final class Replica {
         return liesThrough(durable + 1, segment);
     }
 
+    /** Whether a record beyond the position lies in or before the segment. */
+    synchronized boolean hasRowsThrough(int segment, long position) {
+        return liesThrough(baseNumber() + 1, segment)
+                && index.position(index.lastBeforeLocation((segment + 1L) << 32)) > position;
+    }
+
     /** Whether a restart would need something in or before the segment. */
     boolean restartsFrom(int segment) {
         return hasLog && (snapshotSegment <= segment || liesThrough(snapshotDurable + 1, segment));

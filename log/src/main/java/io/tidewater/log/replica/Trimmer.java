@@ -3,7 +3,10 @@ package io.tidewater.log.replica;
 import io.tidewater.log.wal.Wal;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frees the oldest segments of the shared log, once more than a window of it is no longer needed. First each replica that
@@ -22,6 +25,9 @@ public final class Trimmer {
     private final long windowBytes;
     private final long segmentBytes;
 
+    /** By table, the positions beyond which views and indexes would like rows to be kept. */
+    private final Map<Long, long[]> wanted = new HashMap<>();
+
     /** The oldest segment can go once the log is synced to here; -1 while it is still in use. */
     private long releasedAt = -1;
 
@@ -38,11 +44,18 @@ public final class Trimmer {
         return (wal.hasSlack() ? windowBytes : 0) + segmentBytes + 2 * backlog.snapshotBytes();
     }
 
+    public void keepAfter(long tableId, long @Nullable [] positions) {
+        wanted.compute(tableId, (_, _) -> positions);
+    }
+
     public void step(Collection<Replica> replicas) {
         while (true) {
             if (releasedAt < 0) {
                 int segment = wal.oldestClosedSegment();
-                if (segment == 0 || unneededBytes() <= allowanceBytes() || !release(segment, replicas)) {
+                if (segment == 0
+                        || unneededBytes() <= allowanceBytes()
+                        || isWanted(segment, replicas)
+                        || !release(segment, replicas)) {
                     return;
                 }
                 replicas.forEach(replica -> replica.trimThrough(segment));
@@ -54,6 +67,19 @@ public final class Trimmer {
             releasedAt = -1;
             wal.trimOldest();
         }
+    }
+
+    /** Only while the whole log is within half of its budget, so this never brings a refusal nearer. */
+    private boolean isWanted(int segment, Collection<Replica> replicas) {
+        return !wanted.isEmpty()
+                && wal.hasSlack()
+                && wal.sizeBytes() < budgetBytes / 2
+                && replicas.stream().anyMatch(replica -> {
+                    long[] positions = wanted.get(replica.id().tableId());
+                    return positions != null
+                            && replica.hasRowsThrough(
+                                    segment, positions[replica.id().partition()]);
+                });
     }
 
     private long unneededBytes() {

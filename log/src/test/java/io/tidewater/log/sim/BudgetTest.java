@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.sim.Requests.Reply;
+import io.tidewater.spi.log.HotRows;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +59,30 @@ class BudgetTest {
         }
 
         assertThat(scene.node(0).log().load().backlogBytes()).isLessThan(Scene.BUDGET_BYTES * 88 / 100);
+    }
+
+    @Test
+    void aFollowerKeepsDurableRowsThatAViewWantsWithinHalfOfItsBudget() {
+        Scene scene = new Scene(1);
+        scene.node(1).step(log -> log.keepAfter(TABLE, new long[1]));
+        long position = scene.write(0, 1, Level.REPLICATED).value().position();
+        Predicate<Integer> hasFirstRow = node -> {
+            PositionRanges first = PositionRanges.of(0, position - 1, position);
+            try (HotRows rows = scene.node(node).log().reader().pin(TABLE, first, Long.MAX_VALUE)) {
+                return rows.covered().equals(first);
+            }
+        };
+        long rowsWritten = 0;
+        long rowsKeptAnyway = 0;
+        do {
+            scene.write(0, 100, Level.REPLICATED);
+            scene.scheduler.runFor(500);
+            rowsWritten += 100;
+            rowsKeptAnyway = hasFirstRow.test(2) ? rowsWritten : rowsKeptAnyway;
+        } while (hasFirstRow.test(1) && rowsWritten < 100 * rowsKeptAnyway);
+
+        // Half of the budget is five times the window and a segment.
+        assertThat(rowsWritten).isBetween(3 * rowsKeptAnyway, 8 * rowsKeptAnyway);
     }
 
     @Test

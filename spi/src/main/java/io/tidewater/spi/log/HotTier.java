@@ -2,6 +2,7 @@ package io.tidewater.spi.log;
 
 import io.tidewater.core.PositionRanges;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated rows that this node holds. Any thread may call; calls never wait for the network, and only a pin for the disk. */
 public interface HotTier {
@@ -18,6 +19,12 @@ public interface HotTier {
     default HotRows pin(long tableId, PositionRanges wanted, long enoughBytes) {
         return pin(tableId, wanted);
     }
+
+    /**
+     * Asks that a table's durable rows beyond these positions be kept too, as long as the log has room to spare. It replaces
+     * the last such call, and null ends it.
+     */
+    default void keepAfter(long tableId, long @Nullable [] positions) {}
 
     /** By partition, the replicated position of those that this node leads, and -1 elsewhere. It needs no lease, so it is not for clients. */
     long[] ledPositions(long tableId);
