@@ -1,5 +1,10 @@
 package io.tidewater.server.api;
 
+import java.io.ByteArrayOutputStream;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.spi.sql.PageResult;
+import io.tidewater.core.protocol.QueryPage;
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
@@ -21,41 +26,67 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
 public final class SqlEndpoint {
 
+    /** A short read's rows up to this size are formatted on the connection's thread. */
+    private static final int PROMPT_BYTES = 32 << 10;
+
     private final Services services;
 
     public SqlEndpoint(Services services, HttpRoutes routes) {
         this.services = services;
-        routes.add("POST", "/v1/sql", (exchange, _) -> run(exchange));
+        routes.addPrompt("POST", "/v1/sql", this::begin);
     }
 
-    private void run(Exchange exchange) throws IOException {
+    private CompletableFuture<HttpRoutes.Reply> begin(Exchange exchange) throws IOException {
         Arguments arguments = Arguments.ofBody(
                 exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
         List<@Nullable Object> params = new ArrayList<>();
         arguments.list("params").forEach(value -> params.add(parameter(value)));
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
-        services.workers()
+        QueryRequest request = new QueryRequest(
+                arguments.text("sql"),
+                params,
+                arguments.tokens("after"),
+                arguments.tokens("at"),
+                arguments.flag("stale_ok"),
+                arguments.level(),
+                deadline.remainingMillis(),
+                arguments.tokens("since"),
+                arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
+        return services.shortReads()
+                .answer(request, exchange.access())
+                .thenApply(page -> page.map(whole -> reply(exchange, format, whole))
+                        .orElseGet(() -> streamed(
+                                exchange,
+                                format,
+                                () -> services.sql().execute(request, exchange.access(), new CompletableFuture<>()))));
+    }
+
+    private HttpRoutes.Reply reply(Exchange exchange, RowFormat format, QueryPage page) {
+        long bytes = 0;
+        for (ColumnBatch batch : page.batches()) {
+            bytes += batch.sizeBytes();
+        }
+        if (bytes > PROMPT_BYTES || format == RowFormat.ARROW) {
+            return streamed(exchange, format, () -> new PageResult(page));
+        }
+        return new HttpRoutes.Reply(false, () -> {
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            format.write(new PageResult(page), body);
+            exchange.send(200, format.contentType(), body.toByteArray());
+        });
+    }
+
+    private HttpRoutes.Reply streamed(Exchange exchange, RowFormat format, Supplier<QueryResult> statement) {
+        return new HttpRoutes.Reply(true, () -> services.workers()
                 .query(() -> {
-                    String sql = arguments.text("sql");
-                    QueryRequest request = new QueryRequest(
-                            sql,
-                            params,
-                            arguments.tokens("after"),
-                            arguments.tokens("at"),
-                            arguments.flag("stale_ok"),
-                            arguments.level(),
-                            deadline.remainingMillis(),
-                            arguments.tokens("since"),
-                            arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
-                    try (QueryResult result = services.execute(request, exchange.access(), new CompletableFuture<>())) {
+                    try (QueryResult result = statement.get()) {
                         exchange.whenAbandoned().thenRun(result::close);
                         answer(exchange, result, format);
                     } catch (IOException e) {
@@ -63,7 +94,7 @@ public final class SqlEndpoint {
                     }
                     return Empty.VALUE;
                 })
-                .join();
+                .join());
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
@@ -79,8 +110,8 @@ public final class SqlEndpoint {
 
     private static RowFormat formatOf(Exchange exchange, Arguments arguments) {
         if (!arguments.has("format")) {
-            return RowFormat.ofMediaType(Objects.requireNonNullElse(exchange.header(HttpHeaderNames.ACCEPT), ""))
-                    .orElse(RowFormat.JSON);
+            String accepted = exchange.header(HttpHeaderNames.ACCEPT);
+            return accepted == null ? RowFormat.JSON : RowFormat.ofMediaType(accepted).orElse(RowFormat.JSON);
         }
         return Arrays.stream(RowFormat.values())
                 .filter(format -> format.name().equalsIgnoreCase(arguments.text("format")))

@@ -1,5 +1,6 @@
 package io.tidewater.server.auth;
 
+import io.tidewater.spi.sql.Access.Right;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.ErrorCode;
@@ -66,6 +67,11 @@ public final class Gatekeeper implements Keys {
                         Stream.ofNullable(adminKey).map(admin -> admin.verifierFor(everything)),
                         keys.all().stream().map(key -> key.hashes().verifierFor(new KeyAccess(keys, key))))
                 .toList();
+    }
+
+    @Override
+    public boolean isCurrent(Verifier verifier) {
+        return !(verifier.access() instanceof KeyAccess key) || !key.isRevoked();
     }
 
     public Access admitClient(@Nullable String key) {

@@ -1,5 +1,6 @@
 package io.tidewater.server.auth;
 
+import io.tidewater.spi.sql.Access.Right;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.sql.Access;
@@ -37,13 +38,17 @@ final class KeyAccess implements Access {
     }
 
     private boolean allows(Right right, long tableId) {
-        return key.grants().allow(right, tableId) && ring.find(key.id()) != null;
+        return key.grants().allow(right, tableId) && !isRevoked();
+    }
+
+    boolean isRevoked() {
+        return ring.find(key.id()) == null;
     }
 
     @Override
     public void requireValid() {
         ring.cluster().requireLease();
-        if (ring.find(key.id()) == null) {
+        if (isRevoked()) {
             throw new TidewaterException(ErrorCode.UNAUTHENTICATED, "This API key has been revoked");
         }
     }

@@ -48,6 +48,10 @@ public interface Keys {
 
     byte[] salt();
 
-    /** It is asked for every statement, so that a revoked key stops working at once, and must not block. */
     List<Verifier> verifiers();
+
+    /** It is asked for every statement, so that a revoked key stops working at once, and must not block. */
+    default boolean isCurrent(Verifier verifier) {
+        return verifiers().contains(verifier);
+    }
 }

@@ -79,14 +79,15 @@ public final class NativeEndpoints {
         });
     }
 
-    private CompletableFuture<QueryPage> query(QueryRequest request, SocketPeers.Caller caller) {
+    private CompletableFuture<QueryPage> query(QueryRequest given, SocketPeers.Caller caller) {
+        QueryRequest request = given.mapParams(TextValues::asParameter);
         return services.shortReads()
                 .answer(request, caller.access())
                 .thenCompose(page -> page.isPresent()
                         ? CompletableFuture.completedFuture(page.get())
                         : services.workers()
                                 .query(() -> cursors.first(services.sql()
-                                        .execute(request.mapParams(TextValues::asParameter), caller.access()))));
+                                        .execute(request, caller.access()))));
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

@@ -1,5 +1,8 @@
 package io.tidewater.server.format;
 
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
@@ -13,12 +16,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Writes a query's result as one JSON object. Numbers keep every digit. */
 public final class JsonResult {
     private static final JsonFactory JSON = JsonFactory.builder()
             .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+            .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
             .build();
 
     private JsonResult() {}
@@ -41,12 +44,15 @@ public final class JsonResult {
             writeRows(json, head.columns(), batch);
         }
         json.writeEndArray();
-        json.writeStringField("cut", head.cut().toString());
+        // A cut can be many times the size of the rows, and has nothing to escape.
+        byte[] cut = head.cut().toString().getBytes(ISO_8859_1);
+        json.writeFieldName("cut");
+        json.writeRawUTF8String(cut, 0, cut.length);
         json.writeFieldName("behind");
         writeLaggards(json, head.behind());
         json.writeEndObject();
         json.writeRaw('\n');
-        json.flush();
+        json.close();
     }
 
     public static void writeLaggards(JsonGenerator json, List<Laggard> laggards) throws IOException {
@@ -72,8 +78,8 @@ public final class JsonResult {
 
     private static void writeRows(JsonGenerator json, List<ResultColumn> columns, ColumnBatch batch)
             throws IOException {
-        ColumnVector[] vectors =
-                IntStream.range(0, columns.size()).mapToObj(batch::column).toArray(ColumnVector[]::new);
+        ColumnVector[] vectors = new ColumnVector[columns.size()];
+        Arrays.setAll(vectors, batch::column);
         for (int row = 0; row < batch.rowCount(); row++) {
             json.writeStartArray();
             for (int index = 0; index < vectors.length; index++) {

@@ -24,7 +24,7 @@ public enum RowFormat {
 
     /** The format of a Content-Type, or of the first type that an Accept header names. */
     public static Optional<RowFormat> ofMediaType(String header) {
-        String type = header.split("[;,]", 2)[0].strip().toLowerCase(Locale.ROOT);
+        String type = header.split(";", 2)[0].split(",", 2)[0].strip().toLowerCase(Locale.ROOT);
         return type.equals("application/x-ndjson") || type.equals("application/jsonl")
                 ? Optional.of(JSON)
                 : Arrays.stream(values())

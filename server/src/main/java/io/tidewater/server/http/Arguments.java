@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -44,7 +45,7 @@ public final class Arguments {
 
     /** The body's fields, over any in the query string. */
     public static Arguments ofBody(Exchange exchange, String... allowed) throws IOException {
-        byte[] bytes = exchange.body().readNBytes(MAX_JSON_BYTES + 1);
+        byte[] bytes = exchange.body().readNBytes(exchange.hasSmallBody() ? exchange.bodyBytes() : MAX_JSON_BYTES + 1);
         if (bytes.length > MAX_JSON_BYTES) {
             throw new TidewaterException(
                     ErrorCode.TOO_LARGE, "This request's body has at most %,d bytes".formatted(MAX_JSON_BYTES));
@@ -98,15 +99,17 @@ public final class Arguments {
         if (has(name) && !values.get(name).isArray()) {
             throw invalid("'%s' must be an array".formatted(name));
         }
-        return values.path(name).valueStream().toList();
+        List<JsonNode> items = new ArrayList<>();
+        values.path(name).forEach(items::add);
+        return items;
     }
 
     /** An array of tokens, or one token alone. */
     public List<Token> tokens(String name) {
         List<JsonNode> texts = values.path(name).isTextual() ? List.of(values.get(name)) : list(name);
-        return texts.stream()
-                .map(text -> Token.parse(text.isTextual() ? text.textValue() : ""))
-                .toList();
+        List<Token> tokens = new ArrayList<>();
+        texts.forEach(text -> tokens.add(Token.parse(text.isTextual() ? text.textValue() : "")));
+        return tokens;
     }
 
     public @Nullable Long tableId() {

@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.CompositeByteBuf;
@@ -29,7 +30,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     /** An answer up to this size is sent whole, so that a failure in it can still have its own status. */
     private static final int CHUNK_BYTES = 256 << 10;
+    /** A body up to this size is parsed on the connection's thread. */
+    private static final int SMALL_BODY_BYTES = 16 << 10;
+
     /** A client that reads nothing for this long loses its answer. */
     private static final long MAX_WRITE_PAUSE_SECONDS = 60;
 
@@ -76,10 +79,13 @@ public final class Exchange {
     /** The path's segments, each decoded. */
     public List<String> path() {
         if (path == null) {
-            path = Arrays.stream(uri.rawPath().split("/"))
-                    .filter(segment -> !segment.isEmpty())
-                    .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
-                    .toList();
+            List<String> segments = new ArrayList<>();
+            for (String segment : uri.rawPath().split("/", -1)) {
+                if (!segment.isEmpty()) {
+                    segments.add(QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")));
+                }
+            }
+            path = segments;
         }
         return path;
     }
@@ -162,6 +168,19 @@ public final class Exchange {
 
     Channel channel() {
         return channel;
+    }
+
+    boolean hasSmallBody() {
+        return bodyBytes() <= SMALL_BODY_BYTES && header(HttpHeaderNames.CONTENT_ENCODING) == null;
+    }
+
+    /** Runs it there, unless the node is stopping. */
+    void onConnectionThread(Runnable work) {
+        if (channel.eventLoop().inEventLoop()) {
+            work.run();
+        } else if (!channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(work);
+        }
     }
 
     void grant(Access granted) {

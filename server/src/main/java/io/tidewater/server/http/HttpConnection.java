@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP connection: gathers each request's body within the node's budget, and has the requests answered one at a
- * time, in order, on virtual threads. A body that is refused is still read to its end, so that the client hears why.
+ * time, in order. A body that is refused is still read to its end, so that the client hears why.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     static final int MAX_BODY_BYTES = 64 << 20;
@@ -117,20 +117,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (exchange == null) {
             return;
         }
-        Thread.startVirtualThread(() -> {
-            try {
-                routes.answer(exchange);
-            } finally {
-                exchange.releaseBody();
-                if (!context.executor().isShuttingDown()) {
-                    context.executor().execute(() -> {
-                        queue.remove();
-                        context.channel().config().setAutoRead(true);
-                        answerNext(context);
-                    });
+        routes.answer(exchange, () -> {
+            exchange.releaseBody();
+            exchange.onConnectionThread(() -> {
+                // A long run of requests that are answered at once must not deepen the stack.
+                if (queue.size() > 1) {
+                    context.executor().execute(() -> moveOn(context));
+                } else {
+                    moveOn(context);
                 }
-            }
+            });
         });
+    }
+
+    private void moveOn(ChannelHandlerContext context) {
+        queue.remove();
+        context.channel().config().setAutoRead(true);
+        answerNext(context);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -35,19 +36,46 @@ public final class HttpRoutes {
         void handle(Exchange exchange, List<String> names) throws IOException;
     }
 
+    /** Begins on the connection's thread if the body is small, so it must not block. */
+    public interface PromptHandler {
+        CompletableFuture<Reply> begin(Exchange exchange) throws IOException;
+    }
+
+    /** The rest of the work on a request. Unless it {@code blocks}, it runs on the connection's thread. */
+    public record Reply(boolean blocks, Work work) {}
+
+    /** A part of the work on a request. If it throws, the failure is the answer. */
+    public interface Work {
+        void run() throws IOException;
+    }
+
+    /** Sees that the request is answered, and then runs {@code done}. */
+    private interface Starter {
+        void start(Exchange exchange, List<String> names, Runnable done);
+    }
+
     private enum Audience {
         ANYONE,
         OPERATORS,
         CLIENTS
     }
 
-    private record Route(String method, List<String> pattern, Audience audience, Handler handler) {
+    private record Route(String method, List<String> pattern, Audience audience, Starter starter) {
         boolean matches(List<String> path) {
             boolean matches = path.size() == pattern.size();
             for (int index = 0; matches && index < path.size(); index++) {
                 matches = pattern.get(index).equals("*") || pattern.get(index).equals(path.get(index));
             }
             return matches;
+        }
+
+        List<String> namesIn(List<String> path) {
+            return pattern.contains("*")
+                    ? IntStream.range(0, path.size())
+                            .filter(index -> pattern.get(index).equals("*"))
+                            .mapToObj(path::get)
+                            .toList()
+                    : List.of();
         }
     }
 
@@ -60,17 +88,27 @@ public final class HttpRoutes {
     }
 
     public void add(String method, String pattern, Handler handler) {
-        routes.add(new Route(method, segments(pattern), Audience.CLIENTS, handler));
+        routes.add(new Route(method, segments(pattern), Audience.CLIENTS, blocking(handler)));
+    }
+
+    public void addPrompt(String method, String pattern, PromptHandler handler) {
+        routes.add(new Route(method, segments(pattern), Audience.CLIENTS, (exchange, _, done) -> {
+            if (exchange.hasSmallBody()) {
+                begin(handler, exchange, done);
+            } else {
+                Thread.startVirtualThread(() -> begin(handler, exchange, done));
+            }
+        }));
     }
 
     /** Adds a call that the admin key can make without the node's lease, since it may be needed to mend the cluster. */
     public void addForOperators(String method, String pattern, Handler handler) {
-        routes.add(new Route(method, segments(pattern), Audience.OPERATORS, handler));
+        routes.add(new Route(method, segments(pattern), Audience.OPERATORS, blocking(handler)));
     }
 
     /** Adds a page that needs no key. */
     public void addOpen(String pattern, Handler handler) {
-        routes.add(new Route("GET", segments(pattern), Audience.ANYONE, handler));
+        routes.add(new Route("GET", segments(pattern), Audience.ANYONE, blocking(handler)));
     }
 
     /** Until this is called, an unknown path means that the node is still starting. */
@@ -110,19 +148,62 @@ public final class HttpRoutes {
         }
     }
 
-    void answer(Exchange exchange) {
+    /** Called on the connection's thread. {@code done} runs on any. */
+    void answer(Exchange exchange, Runnable done) {
+        Route route;
         try {
-            route(exchange);
-        } catch (IOException e) {
-            fail(
-                    exchange,
-                    new TidewaterException(ErrorCode.INVALID_REQUEST, "The body cannot be read: " + e.getMessage(), e));
-        } catch (RuntimeException | StackOverflowError e) {
-            fail(exchange, TidewaterException.from(e));
+            route = find(exchange);
+        } catch (RuntimeException e) {
+            finish(exchange, failing(e), done);
+            return;
+        }
+        route.starter().start(exchange, route.namesIn(exchange.path()), done);
+    }
+
+    private static Starter blocking(Handler handler) {
+        return (exchange, names, done) -> finish(exchange, new Reply(true, () -> handler.handle(exchange, names)), done);
+    }
+
+    private static void begin(PromptHandler handler, Exchange exchange, Runnable done) {
+        try {
+            handler.begin(exchange)
+                    .whenComplete((reply, failure) -> finish(exchange, failure == null ? reply : failing(failure), done));
+        } catch (IOException | RuntimeException | StackOverflowError e) {
+            finish(exchange, failing(e), done);
         }
     }
 
-    private void route(Exchange exchange) throws IOException {
+    private static Reply failing(Throwable failure) {
+        return new Reply(false, () -> {
+            throw known(failure);
+        });
+    }
+
+    private static void finish(Exchange exchange, Reply reply, Runnable done) {
+        Runnable work = () -> {
+            try {
+                reply.work().run();
+            } catch (IOException | RuntimeException | StackOverflowError e) {
+                fail(exchange, known(e));
+            } finally {
+                done.run();
+            }
+        };
+        if (reply.blocks()) {
+            Thread.startVirtualThread(work);
+        } else {
+            exchange.onConnectionThread(work);
+        }
+    }
+
+    private static TidewaterException known(Throwable failure) {
+        return failure instanceof IOException
+                ? new TidewaterException(
+                        ErrorCode.INVALID_REQUEST, "The body cannot be read: " + failure.getMessage(), failure)
+                : TidewaterException.from(failure);
+    }
+
+    private Route find(Exchange exchange) {
         try {
             exchange.throwIfRefused();
             if (!gatekeeper.isFromSettings(exchange.access()) || !isFor(Audience.OPERATORS, exchange.path())) {
@@ -135,34 +216,32 @@ public final class HttpRoutes {
         String method = exchange.method().equals("HEAD") ? "GET" : exchange.method();
         // Read before the routes: the last of them may be added while they are searched.
         boolean starting = !complete;
-        List<Route> onPath =
-                routes.stream().filter(route -> route.matches(path)).toList();
-        Route found = onPath.stream()
-                .filter(route -> route.method().equals(method))
-                .findFirst()
-                .orElseThrow(() -> {
-                    if (starting) {
-                        return Problem.of(ErrorCode.UNAVAILABLE, "This node is starting")
-                                .withOutcome(Outcome.NOT_WRITTEN)
-                                .toException();
-                    }
-                    return onPath.isEmpty()
-                            ? new TidewaterException(
-                                    ErrorCode.NOT_FOUND, "There is nothing at /" + String.join("/", path))
-                            : Arguments.invalid("This path takes %s, not %s"
-                                    .formatted(onPath.getFirst().method(), method));
-                });
-        found.handler()
-                .handle(
-                        exchange,
-                        IntStream.range(0, path.size())
-                                .filter(index -> found.pattern().get(index).equals("*"))
-                                .mapToObj(path::get)
-                                .toList());
+        Route onPath = null;
+        for (Route route : routes) {
+            if (route.matches(path)) {
+                if (route.method().equals(method)) {
+                    return route;
+                }
+                onPath = onPath == null ? route : onPath;
+            }
+        }
+        if (starting) {
+            throw Problem.of(ErrorCode.UNAVAILABLE, "This node is starting")
+                    .withOutcome(Outcome.NOT_WRITTEN)
+                    .toException();
+        }
+        throw onPath == null
+                ? new TidewaterException(ErrorCode.NOT_FOUND, "There is nothing at /" + String.join("/", path))
+                : Arguments.invalid("This path takes %s, not %s".formatted(onPath.method(), method));
     }
 
     private boolean isFor(Audience audience, List<String> path) {
-        return routes.stream().anyMatch(route -> route.audience() == audience && route.matches(path));
+        for (Route route : routes) {
+            if (route.audience() == audience && route.matches(path)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

@@ -10,7 +10,6 @@ import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.Access;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -111,12 +110,13 @@ record Login(Map<String, String> settings, Supplier<Access> access) {
         out.send('R', body -> body.writeInt(SASL_CONTINUE).writeCharSequence(scram.serverFirst(), UTF_8));
         Scram.Proved proved = scram.finish(Message.decode(answer(in, out).rest()), keys.verifiers());
         out.send('R', body -> body.writeInt(SASL_FINAL).writeCharSequence(proved.serverFinal(), UTF_8));
-        byte[] storedKey = proved.verifier().storedKey();
-        return () -> keys.verifiers().stream()
-                .filter(verifier -> Arrays.equals(verifier.storedKey(), storedKey))
-                .findFirst()
-                .orElseThrow(() -> SqlState.INVALID_AUTHORIZATION.error("This connection's API key has been revoked"))
-                .access();
+        Keys.Verifier verifier = proved.verifier();
+        return () -> {
+            if (!keys.isCurrent(verifier)) {
+                throw SqlState.INVALID_AUTHORIZATION.error("This connection's API key has been revoked");
+            }
+            return verifier.access();
+        };
     }
 
     private static Message answer(MessageReader in, MessageWriter out) throws IOException {

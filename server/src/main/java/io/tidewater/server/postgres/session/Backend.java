@@ -45,6 +45,7 @@ final class Backend {
     private final Dialect dialect;
     private final OwnWrites ownWrites = new OwnWrites();
 
+    private final Translations translations = new Translations();
     private Token lastWrite = Token.of(List.of());
     private Token lastCut = Token.of(List.of());
 
@@ -64,17 +65,24 @@ final class Backend {
 
     SqlService.Description describe(Statement.Sql sql, List<Integer> declaredOids, boolean isRead) {
         Access access = session.access();
+        Translations.Known known = isRead ? translations.of(sql.text(), declaredOids) : new Translations.Known();
+        long version = services.cluster().state().version();
+        if (known.description != null && known.version == version) {
+            return known.description;
+        }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
         String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat.sql());
-        return flat.rollUp(explaining(sql, () -> services.sql().describe(text, access)));
+        SqlService.Description found = flat.rollUp(explaining(sql, () -> services.sql().describe(text, access)));
+        known.description = dialect.wasTimeless() ? found : null;
+        known.version = version;
+        return found;
     }
 
     Rows read(Statement.Sql sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
-        Unrolled flat = Unrolled.of(sql.text(), declaredOids, parameters);
-        String text = dialect.query(flat.sql(), flat.declaredOids());
-        QueryResult result = atCut(sql, text, deadline, at -> execute(text, flat.values(), at, deadline, cancel));
+        Unrolled query = translate(sql.text(), declaredOids, parameters);
+        QueryResult result = atCut(sql, query.sql(), deadline, at -> execute(query.sql(), query.values(), at, deadline, cancel));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
@@ -138,6 +146,18 @@ final class Backend {
                             ? e.problem().withOutcome(assumed).toException()
                             : e);
         }
+    }
+
+    private Unrolled translate(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
+        Translations.Known known =
+                Unrolled.isFlat(declaredOids, parameters) ? translations.of(sql, declaredOids) : new Translations.Known();
+        if (known.text != null) {
+            return new Unrolled(known.text, declaredOids, parameters, Set.of());
+        }
+        Unrolled flat = Unrolled.of(sql, declaredOids, parameters);
+        String text = dialect.query(flat.sql(), flat.declaredOids());
+        known.text = dialect.wasTimeless() ? text : null;
+        return new Unrolled(text, flat.declaredOids(), flat.values(), flat.compared());
     }
 
     private String insertInBlock(

@@ -19,6 +19,7 @@ final class Dialect implements CatalogRewriter.Context {
 
     private final Session session;
     private final Cluster cluster;
+    private boolean consulted;
 
     Dialect(Session session, Cluster cluster) {
         this.session = session;
@@ -27,7 +28,14 @@ final class Dialect implements CatalogRewriter.Context {
 
     /** Casts the parameters whose types the client has given, and supplies PostgreSQL's catalog. */
     String query(String sql, List<Integer> declaredOids) {
-        return CatalogRewriter.rewrite(respell(sql, declaredOids), this);
+        consulted = false;
+        boolean mayChange = !declaredOids.isEmpty() || sql.contains("::");
+        return CatalogRewriter.rewrite(mayChange ? respell(sql, declaredOids) : sql, this);
+    }
+
+    /** Whether the last {@link #query} depended on its arguments alone. */
+    boolean wasTimeless() {
+        return !consulted;
     }
 
     /** An INSERT's parameters take their columns' types, so they need no casts. */
@@ -37,16 +45,19 @@ final class Dialect implements CatalogRewriter.Context {
 
     @Override
     public Map<String, String> settings() {
+        consulted = true;
         return session.settings();
     }
 
     @Override
     public List<String> cursors() {
+        consulted = true;
         return session.portals().names();
     }
 
     @Override
     public boolean isUserRelation(String name) {
+        consulted = true;
         return cluster.state().findTable(name).isPresent()
                 || cluster.state().findTableOfView(name).isPresent();
     }

@@ -60,9 +60,11 @@ public final class Named<T> {
     }
 
     void removeIf(Predicate<T> unwanted) {
-        List.copyOf(entries.keySet()).stream()
-                .filter(name -> unwanted.test(get(name)))
-                .forEach(this::remove);
+        for (String name : entries.keySet().toArray(String[]::new)) {
+            if (unwanted.test(get(name))) {
+                remove(name);
+            }
+        }
     }
 
     List<String> names() {

@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import java.util.Arrays;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -13,7 +14,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A result that is read row by row, and can be left and taken up again. */
@@ -44,9 +44,9 @@ final class Rows {
     }
 
     static List<ResultColumn> textColumns(String... names) {
-        return List.of(names).stream()
-                .map(name -> ResultColumn.of(name, ColumnType.TEXT))
-                .toList();
+        ResultColumn[] columns = new ResultColumn[names.length];
+        Arrays.setAll(columns, index -> ResultColumn.of(names[index], ColumnType.TEXT));
+        return List.of(columns);
     }
 
     List<ResultColumn> columns() {
@@ -62,7 +62,7 @@ final class Rows {
      * column's type, and since a table can change. A value that does not fit exactly fails.
      */
     void showAs(List<ResultColumn> promised) {
-        if (!promised.stream()
+        if (!promised.equals(columns) && !promised.stream()
                 .map(ResultColumn::name)
                 .toList()
                 .equals(columns.stream().map(ResultColumn::name).toList())) {
@@ -78,9 +78,8 @@ final class Rows {
             ColumnBatch batch = batches.get();
             ended = batch == null;
             if (batch != null) {
-                vectors = IntStream.range(0, columns.size())
-                        .mapToObj(index -> convert(batch.column(index), index))
-                        .toArray(ColumnVector[]::new);
+                vectors = new ColumnVector[columns.size()];
+                Arrays.setAll(vectors, index -> convert(batch.column(index), index));
                 rowCount = batch.rowCount();
                 row = 0;
             }
@@ -101,7 +100,7 @@ final class Rows {
     }
 
     private ColumnVector convert(ColumnVector actual, int index) {
-        if (PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
+        if (shown.get(index).equals(columns.get(index)) || PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
             return actual;
         }
         // PostgreSQL's numeric has no fixed scale, so a whole number keeps its own.

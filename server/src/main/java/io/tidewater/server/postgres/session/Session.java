@@ -36,6 +36,7 @@ public final class Session implements AutoCloseable {
     private final Allowance memory;
 
     private Variables variables;
+    private @Nullable Variables lastReported;
     private @Nullable Block block;
 
     /** Writes since the last Sync or COMMIT. PostgreSQL would undo these after an error, and Tidewater cannot. */
@@ -86,6 +87,11 @@ public final class Session implements AutoCloseable {
 
     /** Passes on the settings that drivers follow, if they have changed since the last call. */
     public void reportSettings(BiConsumer<String, String> report) {
+        Variables before = lastReported;
+        lastReported = variables;
+        if (before != null && variables.reportsLike(before)) {
+            return;
+        }
         for (String name : Variables.REPORTED) {
             String value = variables.get(name.toLowerCase(Locale.ROOT));
             if (!value.equals(reported.put(name, value))) {
@@ -151,13 +157,17 @@ public final class Session implements AutoCloseable {
     /** The variables, and what the connection has done. */
     SortedMap<String, String> settings() {
         SortedMap<String, String> all = inForce().all();
-        all.put(Variables.TOKEN, textOf(backend.lastWrite()));
-        all.put(Variables.CUT, textOf(backend.lastCut()));
+        all.put(Variables.TOKEN, setting(Variables.TOKEN));
+        all.put(Variables.CUT, setting(Variables.CUT));
         return all;
     }
 
     String setting(String name) {
-        return settings().getOrDefault(name, variables.get(name));
+        return switch (name) {
+            case Variables.TOKEN -> textOf(backend.lastWrite());
+            case Variables.CUT -> textOf(backend.lastCut());
+            default -> (name.startsWith("transaction_") ? inForce() : variables).get(name);
+        };
     }
 
     /** Null resets. A local value lasts until the block ends, and so has no effect outside one. */

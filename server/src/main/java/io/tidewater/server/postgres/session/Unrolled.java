@@ -72,6 +72,16 @@ record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> v
         return new Unrolled(result.append(sql, copied, sql.length()).toString(), oids, flat, compared);
     }
 
+    /** Whether the values have no bearing on the unrolled text, as there are no arrays among them. */
+    static boolean isFlat(List<Integer> declaredOids, List<@Nullable Object> values) {
+        for (Object value : values) {
+            if (value instanceof List) {
+                return false;
+            }
+        }
+        return !values.isEmpty() || declaredOids.isEmpty();
+    }
+
     /** The parameters' types as the client sees them. */
     SqlService.Description rollUp(SqlService.Description found) {
         List<ResultColumn> parameters = new ArrayList<>(found.parameters());

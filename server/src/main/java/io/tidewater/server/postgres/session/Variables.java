@@ -1,15 +1,18 @@
 package io.tidewater.server.postgres.session;
 
+import java.util.ArrayList;
+import java.util.function.Function;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.node.Setting;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.StringTokenizer;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -49,15 +52,16 @@ final class Variables {
     private static final String TIMEOUT = "statement_timeout";
     private static final String READ_ONLY = "transaction_read_only";
     private static final String ISOLATION = "transaction_isolation";
+    private static final String TOKEN_GAPS = ", \t\n\r\f\013";
     private static final int MAX_FREE_CHARS = 1_024;
 
     /** {@code check} gives the value to keep, or fails. */
     private record Variable(String initial, UnaryOperator<String> check) {}
 
     private static final Map<String, Variable> KNOWN = Map.ofEntries(
-            Map.entry(AFTER, new Variable("", Variables::checkTokens)),
-            Map.entry(AT, new Variable("", Variables::checkTokens)),
-            Map.entry(SINCE, new Variable("", Variables::checkTokens)),
+            Map.entry(AFTER, new Variable("", Variables::joinTokens)),
+            Map.entry(AT, new Variable("", Variables::joinTokens)),
+            Map.entry(SINCE, new Variable("", Variables::joinTokens)),
             Map.entry(
                     LEVEL, new Variable("replicated", text -> Level.parse(text).label())),
             Map.entry(TIMEOUT, new Variable("0", Variables::checkDuration)),
@@ -95,20 +99,33 @@ final class Variables {
     private final Map<String, String> initial;
     private final Map<String, String> changed;
 
-    private Variables(Map<String, String> initial, Map<String, String> changed) {
+    // Every statement needs these, so they are read once.
+    private final List<Token> after;
+    private final List<Token> at;
+    private final List<Token> since;
+    private final Level level;
+    private final int timeoutMillis;
+
+    private Variables(Map<String, String> initial, Map<String, String> changed, @Nullable Variables before) {
         this.initial = initial;
         this.changed = changed;
+        after = read(AFTER, Variables::tokens, before, Variables::after);
+        at = read(AT, Variables::tokens, before, Variables::at);
+        since = read(SINCE, Variables::tokens, before, Variables::since);
+        level = read(LEVEL, Level::parse, before, Variables::level);
+        timeoutMillis = read(TIMEOUT, Variables::limitMillis, before, Variables::timeoutMillis);
     }
 
     static Variables atStartup(Map<String, String> given, long timeoutMillis) {
         Map<String, String> initial = new HashMap<>(Map.of(TIMEOUT, timeoutMillis + "ms"));
         given.forEach((name, value) -> initial.put(name, variable(name).check().apply(value)));
-        return new Variables(initial, Map.of());
+        return new Variables(initial, Map.of(), null);
     }
 
     String get(String name) {
-        return changed.getOrDefault(
-                name, initial.getOrDefault(name, variable(name).initial()));
+        String value = changed.get(name);
+        value = value == null ? initial.get(name) : value;
+        return value == null ? variable(name).initial() : value;
     }
 
     /** Null goes back to the value at the start. */
@@ -116,11 +133,25 @@ final class Variables {
         Map<String, String> values = new HashMap<>(changed);
         Variable variable = variable(name);
         values.compute(name, (_, _) -> value == null ? null : variable.check().apply(value));
-        return new Variables(initial, values);
+        return new Variables(initial, values, this);
     }
 
     Variables reset() {
-        return new Variables(initial, Map.of());
+        return new Variables(initial, Map.of(), this);
+    }
+
+    /** Whether at most Tidewater's own settings differ, of which drivers are never told. */
+    boolean reportsLike(Variables others) {
+        return !differsInReported(changed, others) && !differsInReported(others.changed, this);
+    }
+
+    private static boolean differsInReported(Map<String, String> values, Variables others) {
+        for (Map.Entry<String, String> value : values.entrySet()) {
+            if (!value.getKey().startsWith("tidewater.") && !value.getValue().equals(others.get(value.getKey()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     SortedMap<String, String> all() {
@@ -130,19 +161,19 @@ final class Variables {
     }
 
     List<Token> after() {
-        return tokens(get(AFTER));
+        return after;
     }
 
     List<Token> at() {
-        return tokens(get(AT));
+        return at;
     }
 
     List<Token> since() {
-        return tokens(get(SINCE));
+        return since;
     }
 
     Level level() {
-        return Level.parse(get(LEVEL));
+        return level;
     }
 
     boolean isReadOnly() {
@@ -159,7 +190,16 @@ final class Variables {
     }
 
     int timeoutMillis() {
-        long millis = millis(get(TIMEOUT));
+        return timeoutMillis;
+    }
+
+    private <T> T read(String name, Function<String, T> parser, @Nullable Variables before, Function<Variables, T> known) {
+        String text = get(name);
+        return before != null && before.get(name).equals(text) ? known.apply(before) : parser.apply(text);
+    }
+
+    private static int limitMillis(String text) {
+        long millis = millis(text);
         return (int) (millis == 0 ? Integer.MAX_VALUE : Math.min(millis, Integer.MAX_VALUE));
     }
 
@@ -172,16 +212,19 @@ final class Variables {
     }
 
     private static List<Token> tokens(String text) {
-        return text.isEmpty()
-                ? List.of()
-                : Arrays.stream(text.split("[,\\s]+", -1))
-                        .filter(part -> !part.isEmpty())
-                        .map(Token::parse)
-                        .toList();
+        List<Token> tokens = new ArrayList<>();
+        StringTokenizer parts = new StringTokenizer(text, TOKEN_GAPS);
+        while (parts.hasMoreTokens()) {
+            tokens.add(Token.parse(parts.nextToken()));
+        }
+        return List.copyOf(tokens);
     }
 
-    private static String checkTokens(String text) {
-        return String.join(",", tokens(text).stream().map(Token::toString).toList());
+    /** The tokens themselves are checked when the new settings are made. */
+    private static String joinTokens(String text) {
+        StringJoiner joined = new StringJoiner(",");
+        new StringTokenizer(text, TOKEN_GAPS).asIterator().forEachRemaining(part -> joined.add(part.toString()));
+        return joined.toString();
     }
 
     private static long millis(String text) {

@@ -120,9 +120,9 @@ public final class StatementParser {
     }
 
     private Statement setConfig() {
-        Lexeme name = value();
+        Lexeme name = argument();
         words.expect(",");
-        Lexeme value = value();
+        Lexeme value = argument();
         words.expect(",");
         boolean local = words.accept("true");
         if (!local) {
@@ -130,6 +130,14 @@ public final class StatementParser {
         }
         words.expect(")");
         return new Statement.SetConfig(name, value, local);
+    }
+
+    /** A driver that writes parameters into the text puts them in parentheses, or casts them. */
+    private Lexeme argument() {
+        boolean enclosed = words.accept("(");
+        Lexeme value = value();
+        words.accept(":: text", ":: varchar");
+        return enclosed ? closed(value) : value;
     }
 
     private String settingOrAll() {

@@ -4,7 +4,6 @@ import io.tidewater.server.postgres.statement.Lexeme.Kind;
 import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -39,16 +38,27 @@ final class Words {
 
     /** Takes the first of these phrases that comes next. A phrase has spaces between its keywords and symbols. */
     boolean accept(String... phrases) {
-        return Arrays.stream(phrases).anyMatch(phrase -> {
-            String[] words = phrase.split(" ", -1);
-            for (int index = 0; index < words.length; index++) {
-                if (!peek(index).is(words[index])) {
-                    return false;
-                }
+        for (String phrase : phrases) {
+            int count = lengthOf(phrase);
+            if (count > 0) {
+                next += count;
+                return true;
             }
-            next += words.length;
-            return true;
-        });
+        }
+        return false;
+    }
+
+    /** In lexemes, or 0 if the phrase does not come next. */
+    private int lengthOf(String phrase) {
+        int count = 0;
+        for (int start = 0, end; start < phrase.length(); start = end + 1) {
+            int space = phrase.indexOf(' ', start);
+            end = space < 0 ? phrase.length() : space;
+            if (!peek(count++).is(phrase.substring(start, end))) {
+                return 0;
+            }
+        }
+        return count;
     }
 
     void expect(String phrase) {

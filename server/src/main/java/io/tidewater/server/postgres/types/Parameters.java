@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.types;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
@@ -17,6 +18,7 @@ public final class Parameters {
     public static final int UNSPECIFIED = 0;
 
     private static final int MAX_NUMBER_CHARS = 1_000;
+    private static final int DATE_CHARS = "2027-01-05".length();
 
     /** JDBC adds its zone to every date and time, and counts on the server to ignore it where the type has none. */
     private static final Pattern WITH_OFFSET = Pattern.compile(
@@ -38,7 +40,7 @@ public final class Parameters {
         boolean ambiguous = declaredOid == UNSPECIFIED
                 && (text.startsWith("\\x")
                         || text.startsWith("{")
-                        || WITH_OFFSET.matcher(text).matches());
+                        || withOffset(text) != null);
         int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
@@ -83,8 +85,14 @@ public final class Parameters {
             case NUMERIC -> parseDecimal(text.strip());
             case BYTEA -> TextFormat.parseBytes(text);
             case DATE, TIMESTAMP -> {
-                Matcher zoned = WITH_OFFSET.matcher(text);
-                yield zoned.matches() ? zoned.group(1) : text;
+                Matcher zoned = withOffset(text);
+                yield zoned == null ? text : zoned.group(1);
+            }
+            case TIMESTAMPTZ -> {
+                Matcher zoned = withOffset(text);
+                yield zoned == null || zoned.end(1) > DATE_CHARS
+                        ? text
+                        : zoned.group(1) + " 00:00:00" + text.substring(DATE_CHARS).strip();
             }
             default -> text;
         };
@@ -101,6 +109,14 @@ public final class Parameters {
             case "f", "false", "n", "no", "off", "0" -> false;
             default -> throw new IllegalArgumentException("expected true or false");
         };
+    }
+
+    private static @Nullable Matcher withOffset(String text) {
+        if (text.length() <= DATE_CHARS || text.charAt(4) != '-') {
+            return null;
+        }
+        Matcher parts = WITH_OFFSET.matcher(text);
+        return parts.matches() ? parts : null;
     }
 
     private static double parseFloating(String text) {

@@ -36,6 +36,11 @@ public enum PostgresType {
             .flatMap(type -> type.sqlNames().stream().map(name -> Map.entry(name, type)))
             .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
+    private static final Map<Integer, PostgresType> BY_OID =
+            Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(PostgresType::oid, type -> type));
+    private static final Map<Integer, PostgresType> BY_ARRAY_OID =
+            Arrays.stream(values()).collect(Collectors.toUnmodifiableMap(PostgresType::arrayOid, type -> type));
+
     private final int oid;
     private final int arrayOid;
     private final int lengthBytes;
@@ -67,12 +72,12 @@ public enum PostgresType {
     }
 
     public static Optional<PostgresType> withOid(int oid) {
-        return Arrays.stream(values()).filter(type -> type.oid == oid).findFirst();
+        return Optional.ofNullable(BY_OID.get(oid));
     }
 
     /** The type of the elements of the array type with this OID. */
     public static Optional<PostgresType> withArrayOid(int oid) {
-        return Arrays.stream(values()).filter(type -> type.arrayOid == oid).findFirst();
+        return Optional.ofNullable(BY_ARRAY_OID.get(oid));
     }
 
     /** A decimal's precision and scale as PostgreSQL packs them, and -1 for other types. */

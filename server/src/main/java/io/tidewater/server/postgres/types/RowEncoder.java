@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.types;
 
+import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
@@ -18,7 +19,8 @@ public final class RowEncoder {
     public RowEncoder(List<ResultColumn> columns, List<Boolean> formats, boolean scalesAreFixed) {
         this.scalesAreFixed = scalesAreFixed;
         this.columns = columns;
-        types = columns.stream().map(PostgresType::of).toArray(PostgresType[]::new);
+        types = new PostgresType[columns.size()];
+        Arrays.setAll(types, index -> PostgresType.of(columns.get(index)));
         binary = spread(formats, columns.size());
     }
 

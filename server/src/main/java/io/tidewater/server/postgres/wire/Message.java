@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One message from a client, read field by field. A field that the body does not hold is a protocol violation. */
 public final class Message {
+    private static final char REPLACEMENT = 0xFFFD;
+
     private final char type;
     private final ByteBuffer body;
 
@@ -21,6 +23,11 @@ public final class Message {
 
     /** Refuses bytes that are not UTF-8, where {@code new String} would change them in silence. */
     public static String decode(ByteBuffer bytes) {
+        String text = new String(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), UTF_8);
+        if (text.indexOf(REPLACEMENT) < 0) {
+            bytes.position(bytes.limit());
+            return text;
+        }
         try {
             return UTF_8.newDecoder().decode(bytes).toString();
         } catch (CharacterCodingException _) {
