@@ -5,7 +5,7 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /** The times of one kind of operation, and their limit. Any thread may record. */
-final class Latency {
+public final class Latency {
     private static final int DIGITS = 3;
 
     private final double limitMillis;
@@ -15,20 +15,20 @@ final class Latency {
     private final AtomicLong failures = new AtomicLong();
 
     /** A limit of 0 is none. */
-    Latency(double limitMillis) {
+    public Latency(double limitMillis) {
         this.limitMillis = limitMillis;
     }
 
-    void record(long nanos) {
+    public void record(long nanos) {
         recorder.recordValue(Math.max(0, nanos / 1_000));
     }
 
     /** Returns how many have failed, this one included. */
-    long fail() {
+    public long fail() {
         return failures.incrementAndGet();
     }
 
-    long failures() {
+    public long failures() {
         return failures.get();
     }
 
@@ -36,12 +36,12 @@ final class Latency {
         return limitMillis;
     }
 
-    synchronized long count() {
+    public synchronized long count() {
         collect();
         return total.getTotalCount();
     }
 
-    synchronized double millisAt(double percentile) {
+    public synchronized double millisAt(double percentile) {
         collect();
         return total.getValueAtPercentile(percentile) / 1e3;
     }

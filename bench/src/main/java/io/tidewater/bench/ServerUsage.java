@@ -8,18 +8,18 @@ import java.util.List;
 import java.util.Map;
 
 /** Adds up the nodes' CPU time from the first sample on, through restarts, and notes their highest memory. */
-final class ServerUsage {
+public final class ServerUsage {
     private final TidewaterClient client;
     private final Map<String, Long> lastCpuNanos = new HashMap<>();
     private volatile long cpuNanos;
     private volatile long peakResidentBytes;
     private volatile boolean current;
 
-    ServerUsage(TidewaterClient client) {
+    public ServerUsage(TidewaterClient client) {
         this.client = client;
     }
 
-    synchronized void sample() {
+    public synchronized void sample() {
         List<NodeUsage> nodes;
         try {
             nodes = client.usage();
@@ -39,7 +39,7 @@ final class ServerUsage {
         current = nodes.size() == lastCpuNanos.size();
     }
 
-    double cpuSeconds() {
+    public double cpuSeconds() {
         return cpuNanos / 1e9;
     }
 

@@ -47,6 +47,7 @@ public final class Tidewater {
             WaitCommand.class,
             Bench.class,
             BenchHistory.class,
+            BenchReads.class,
             Check.class,
             ClusterCommand.class,
             KeyCommand.class,

@@ -1,16 +1,13 @@
 package io.tidewater.server.api;
 
-import java.io.ByteArrayOutputStream;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.spi.sql.PageResult;
-import io.tidewater.core.protocol.QueryPage;
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
@@ -21,12 +18,15 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
+import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one statement and streams its result. */
@@ -84,17 +84,19 @@ public final class SqlEndpoint {
     }
 
     private HttpRoutes.Reply streamed(Exchange exchange, RowFormat format, Supplier<QueryResult> statement) {
-        return new HttpRoutes.Reply(true, () -> services.workers()
-                .query(() -> {
-                    try (QueryResult result = statement.get()) {
-                        exchange.whenAbandoned().thenRun(result::close);
-                        answer(exchange, result, format);
-                    } catch (IOException e) {
-                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "The result could not be sent", e);
-                    }
-                    return Empty.VALUE;
-                })
-                .join());
+        return new HttpRoutes.Reply(
+                true,
+                () -> services.workers()
+                        .query(() -> {
+                            try (QueryResult result = statement.get()) {
+                                exchange.whenAbandoned().thenRun(result::close);
+                                answer(exchange, result, format);
+                            } catch (IOException e) {
+                                throw new TidewaterException(ErrorCode.UNAVAILABLE, "The result could not be sent", e);
+                            }
+                            return Empty.VALUE;
+                        })
+                        .join());
     }
 
     private static void answer(Exchange exchange, QueryResult result, RowFormat format) throws IOException {
@@ -111,7 +113,9 @@ public final class SqlEndpoint {
     private static RowFormat formatOf(Exchange exchange, Arguments arguments) {
         if (!arguments.has("format")) {
             String accepted = exchange.header(HttpHeaderNames.ACCEPT);
-            return accepted == null ? RowFormat.JSON : RowFormat.ofMediaType(accepted).orElse(RowFormat.JSON);
+            return accepted == null
+                    ? RowFormat.JSON
+                    : RowFormat.ofMediaType(accepted).orElse(RowFormat.JSON);
         }
         return Arrays.stream(RowFormat.values())
                 .filter(format -> format.name().equalsIgnoreCase(arguments.text("format")))

@@ -1,6 +1,5 @@
 package io.tidewater.server.auth;
 
-import io.tidewater.spi.sql.Access.Right;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.ErrorCode;
@@ -8,6 +7,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Hello;
 import io.tidewater.peers.SocketPeers;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Access.Right;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.stream.Stream;

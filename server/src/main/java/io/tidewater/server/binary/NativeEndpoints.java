@@ -86,8 +86,7 @@ public final class NativeEndpoints {
                 .thenCompose(page -> page.isPresent()
                         ? CompletableFuture.completedFuture(page.get())
                         : services.workers()
-                                .query(() -> cursors.first(services.sql()
-                                        .execute(request, caller.access()))));
+                                .query(() -> cursors.first(services.sql().execute(request, caller.access()))));
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

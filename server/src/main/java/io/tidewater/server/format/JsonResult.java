@@ -1,6 +1,5 @@
 package io.tidewater.server.format;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -15,6 +14,7 @@ import io.tidewater.spi.sql.QueryResult;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes a query's result as one JSON object. Numbers keep every digit. */

@@ -1,6 +1,5 @@
 package io.tidewater.server.http;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,6 +10,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.Utf8;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;

@@ -1,6 +1,5 @@
 package io.tidewater.server.http;
 
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
@@ -20,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
@@ -161,13 +161,15 @@ public final class HttpRoutes {
     }
 
     private static Starter blocking(Handler handler) {
-        return (exchange, names, done) -> finish(exchange, new Reply(true, () -> handler.handle(exchange, names)), done);
+        return (exchange, names, done) ->
+                finish(exchange, new Reply(true, () -> handler.handle(exchange, names)), done);
     }
 
     private static void begin(PromptHandler handler, Exchange exchange, Runnable done) {
         try {
             handler.begin(exchange)
-                    .whenComplete((reply, failure) -> finish(exchange, failure == null ? reply : failing(failure), done));
+                    .whenComplete(
+                            (reply, failure) -> finish(exchange, failure == null ? reply : failing(failure), done));
         } catch (IOException | RuntimeException | StackOverflowError e) {
             finish(exchange, failing(e), done);
         }

@@ -72,7 +72,8 @@ final class Backend {
         }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
         String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat.sql());
-        SqlService.Description found = flat.rollUp(explaining(sql, () -> services.sql().describe(text, access)));
+        SqlService.Description found =
+                flat.rollUp(explaining(sql, () -> services.sql().describe(text, access)));
         known.description = dialect.wasTimeless() ? found : null;
         known.version = version;
         return found;
@@ -82,7 +83,8 @@ final class Backend {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
         Unrolled query = translate(sql.text(), declaredOids, parameters);
-        QueryResult result = atCut(sql, query.sql(), deadline, at -> execute(query.sql(), query.values(), at, deadline, cancel));
+        QueryResult result =
+                atCut(sql, query.sql(), deadline, at -> execute(query.sql(), query.values(), at, deadline, cancel));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
@@ -149,8 +151,9 @@ final class Backend {
     }
 
     private Unrolled translate(String sql, List<Integer> declaredOids, List<@Nullable Object> parameters) {
-        Translations.Known known =
-                Unrolled.isFlat(declaredOids, parameters) ? translations.of(sql, declaredOids) : new Translations.Known();
+        Translations.Known known = Unrolled.isFlat(declaredOids, parameters)
+                ? translations.of(sql, declaredOids)
+                : new Translations.Known();
         if (known.text != null) {
             return new Unrolled(known.text, declaredOids, parameters, Set.of());
         }

@@ -1,6 +1,5 @@
 package io.tidewater.server.postgres.session;
 
-import java.util.Arrays;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -11,6 +10,7 @@ import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.PostgresException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -62,10 +62,11 @@ final class Rows {
      * column's type, and since a table can change. A value that does not fit exactly fails.
      */
     void showAs(List<ResultColumn> promised) {
-        if (!promised.equals(columns) && !promised.stream()
-                .map(ResultColumn::name)
-                .toList()
-                .equals(columns.stream().map(ResultColumn::name).toList())) {
+        if (!promised.equals(columns)
+                && !promised.stream()
+                        .map(ResultColumn::name)
+                        .toList()
+                        .equals(columns.stream().map(ResultColumn::name).toList())) {
             throw PostgresException.resultTypeChanged();
         }
         shown = promised;
@@ -100,7 +101,8 @@ final class Rows {
     }
 
     private ColumnVector convert(ColumnVector actual, int index) {
-        if (shown.get(index).equals(columns.get(index)) || PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
+        if (shown.get(index).equals(columns.get(index))
+                || PostgresType.of(shown.get(index)) == PostgresType.of(columns.get(index))) {
             return actual;
         }
         // PostgreSQL's numeric has no fixed scale, so a whole number keeps its own.

@@ -1,10 +1,11 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.spi.sql.SqlService;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SequencedMap;
-import io.tidewater.spi.sql.SqlService;
+import org.jspecify.annotations.Nullable;
+
 /** A connection's latest queries with parameters, so that running one again needs no rewriting and no describing. */
 final class Translations {
     private static final int MAX_CHARS = 16 << 10;

@@ -1,11 +1,10 @@
 package io.tidewater.server.postgres.session;
 
-import java.util.ArrayList;
-import java.util.function.Function;
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.node.Setting;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +13,7 @@ import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.StringTokenizer;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +193,8 @@ final class Variables {
         return timeoutMillis;
     }
 
-    private <T> T read(String name, Function<String, T> parser, @Nullable Variables before, Function<Variables, T> known) {
+    private <T> T read(
+            String name, Function<String, T> parser, @Nullable Variables before, Function<Variables, T> known) {
         String text = get(name);
         return before != null && before.get(name).equals(text) ? known.apply(before) : parser.apply(text);
     }

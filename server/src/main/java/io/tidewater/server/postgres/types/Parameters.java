@@ -1,6 +1,5 @@
 package io.tidewater.server.postgres.types;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
@@ -11,6 +10,7 @@ import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the bytes of a Bind message into values for the SQL service, and an array into a list of them. */
 public final class Parameters {
@@ -38,9 +38,7 @@ public final class Parameters {
         }
         String text = Message.decode(bytes);
         boolean ambiguous = declaredOid == UNSPECIFIED
-                && (text.startsWith("\\x")
-                        || text.startsWith("{")
-                        || withOffset(text) != null);
+                && (text.startsWith("\\x") || text.startsWith("{") || withOffset(text) != null);
         int oid = ambiguous ? inferredOid.getAsInt() : declaredOid;
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
@@ -92,7 +90,8 @@ public final class Parameters {
                 Matcher zoned = withOffset(text);
                 yield zoned == null || zoned.end(1) > DATE_CHARS
                         ? text
-                        : zoned.group(1) + " 00:00:00" + text.substring(DATE_CHARS).strip();
+                        : zoned.group(1) + " 00:00:00"
+                                + text.substring(DATE_CHARS).strip();
             }
             default -> text;
         };

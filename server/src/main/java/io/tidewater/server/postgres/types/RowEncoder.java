@@ -1,11 +1,11 @@
 package io.tidewater.server.postgres.types;
 
-import java.util.Arrays;
 import io.netty.buffer.ByteBuf;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.server.postgres.wire.MessageWriter;
 import io.tidewater.server.postgres.wire.SqlState;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes the bodies of a result's RowDescription and DataRow messages. */
