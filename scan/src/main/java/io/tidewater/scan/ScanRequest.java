@@ -1,5 +1,6 @@
 package io.tidewater.scan;
 
+import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
@@ -36,9 +37,18 @@ public record ScanRequest(
      * @param rollup if given, the statement is this rollup of exactly the rows that meet the request's filters, with the
      *     same types. A node then computes whichever of the two is quicker
      * @param streams whether the statement gives rows as it reads them, rather than at the end
+     * @param top if given, the statement picks these of exactly the rows that meet the filters. A node may give more of them
      */
     public record Fragment(
-            String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
+            String inputName,
+            Statement statement,
+            @Nullable Rollup rollup,
+            boolean streams,
+            @Nullable Top top) {
+        public Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
+            this(inputName, statement, rollup, streams, null);
+        }
+
         public Fragment(String inputName, Statement statement) {
             this(inputName, statement, null);
         }

@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.client.Query;
@@ -62,6 +63,41 @@ class SqlStatementsTest {
                         .mapToObj(n -> List.of(89_999 - n))
                         .toList()
                         .toString());
+    }
+
+    @Test
+    void theFirstRowsOfKeysAreFoundWithoutDuckDb() {
+        rows("CREATE TABLE ranked (k TEXT, ts TIMESTAMP, n INTEGER) WITH (key = 'k', time = 'ts', partitions = 5)");
+        for (int part = 0; part < 6; part++) {
+            rows(
+                    "INSERT INTO ranked SELECT 'k' || range %% 3, if(range %% 7 = 0, NULL, make_timestamp((hash(range) %% 50)::BIGINT + %d)), range FROM range(%d, %d)"
+                            .formatted(20 * part, 100 * part, 100 * part + 100));
+        }
+        for (String order : List.of(
+                "ts DESC, n LIMIT 1", "ts, n DESC LIMIT 5 OFFSET 3", "ts DESC, n LIMIT 390", "n DESC LIMIT 2")) {
+            String sql = "SELECT n, ts FROM ranked WHERE %s IN ('k0', 'k2') AND n > 4 ORDER BY " + order;
+            assertThat(rows("EXPLAIN ANALYZE " + sql.formatted("k")))
+                    .contains("picks its first rows directly", "finishes without DuckDB")
+                    .doesNotContainPattern("[1-9] runs of DuckDB");
+            assertThat(rows(sql.formatted("k"))).isEqualTo(rows(sql.formatted("lower(k)")));
+        }
+    }
+
+    @Test
+    void statementsThatDifferInTheirLiteralsKeepTheirOwnAnswersAndErrors() {
+        rows("CREATE TABLE alike (k INTEGER, t TEXT) WITH (key = 'k')");
+        rows("INSERT INTO alike SELECT range, 'it''s ' || range FROM range(9)");
+        for (int key = 0; key < 4; key++) {
+            assertThat(rows("SELECT t FROM alike WHERE k = %d AND t = 'it''s %1$d'".formatted(key)))
+                    .isEqualTo("[[it's %d]]".formatted(key));
+            assertThat(rows("SELECT count(*) FROM alike WHERE k < " + key)).isEqualTo("[[%d]]".formatted(key));
+        }
+        assertThat(rows("SELECT count(*) FROM alike WHERE k < '2.6'")).isEqualTo("[[3]]");
+        assertThat(rows("SELECT count(*) FROM alike WHERE k < 99999999999")).isEqualTo("[[9]]");
+        assertThatThrownBy(() -> rows("SELECT count(*) FROM alike WHERE k < 'x'"))
+                .hasMessageContaining("'x'");
+        assertThatThrownBy(() -> rows("SELECT count(*) FROM alike WHERE k < 3", 1))
+                .hasMessageContaining("0 parameters");
     }
 
     @Test

@@ -53,6 +53,7 @@ public final class RowFilter {
 
     private int[] selected = new int[0];
     private @Nullable Removal removal;
+    private @Nullable Contest contest;
 
     /**
      * @param known the columns that filters may name; a filter on another is ignored
@@ -108,7 +109,8 @@ public final class RowFilter {
                 return false;
             }
         }
-        return true;
+        return contest == null
+                || contest.isOpenTo(extents.apply(contest.top().by().fieldId()));
     }
 
     /** The distinct values that a filter names, in order: whole numbers as they are, and others by {@link Values#hashOf}. */
@@ -140,6 +142,20 @@ public final class RowFilter {
         output = new BatchBuilder(rollup.resultColumns());
         columns = rollup.columnsRead();
         return true;
+    }
+
+    /** Also leaves out rows that earlier ones have beaten. It returns false, and changes nothing, if a filter has been ignored. */
+    public boolean keepTop(Top top) {
+        if (usesEveryFilter) {
+            contest = new Contest(top);
+            columns = top.columns();
+            output = new BatchBuilder(columns);
+        }
+        return usesEveryFilter;
+    }
+
+    public @Nullable Top top() {
+        return contest == null ? null : contest.top();
     }
 
     /** Tiny batches are taken several at a time. {@code check} runs now and then, and throws to stop. */
@@ -196,6 +212,9 @@ public final class RowFilter {
         if (removal != null) {
             read.add(removal.time());
         }
+        if (contest != null) {
+            read.add(contest.top().by());
+        }
         if (byPosition) {
             read.addAll(List.of(Column.PARTITION, Column.POSITION));
         }
@@ -228,6 +247,9 @@ public final class RowFilter {
             source.load(Column.PARTITION);
             Columns.of(rows, positions).load(Column.POSITION);
             count = keep(count, row -> only.contains((int) values.words[row], positions.words[row]));
+        }
+        if (count > 0 && contest != null) {
+            count = contest.narrow(source.load(contest.top().by()), selected, count);
         }
         if (count > 0) {
             take(source, count);

@@ -236,6 +236,14 @@ public final class Footer {
         return filter.mayMatch(byFieldId(byColumn));
     }
 
+    /** The bounds of a field in all row groups. */
+    public Extent extentOf(int fieldId) {
+        return groups.stream()
+                .map(group ->
+                        byFieldId(column -> group.chunks.get(column).extent()).apply(fieldId))
+                .reduce(Extent.Special.EMPTY, Extent::union);
+    }
+
     /** Whether some row group passes a test of the extent of each field ID. */
     public boolean anyGroup(Predicate<IntFunction<Extent>> test) {
         return groups.stream()

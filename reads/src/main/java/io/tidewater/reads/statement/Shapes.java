@@ -6,6 +6,7 @@ import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.PlainSelect;
 import java.util.List;
 import java.util.Optional;

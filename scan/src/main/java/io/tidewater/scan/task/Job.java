@@ -2,6 +2,7 @@ package io.tidewater.scan.task;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -42,7 +43,8 @@ public record Job(
             String inputName,
             ColumnBatch parameters,
             Map<String, Input.Batches> broadcast,
-            @Nullable Rollup rollup) {
+            @Nullable Rollup rollup,
+            @Nullable Top top) {
         public static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -51,7 +53,8 @@ public record Job(
                     fragment.inputName(),
                     Parameters.toRow(fragment.statement().parameters()),
                     broadcast,
-                    fragment.rollup());
+                    fragment.rollup(),
+                    fragment.top());
         }
 
         public Statement over(Input rows) {
@@ -94,6 +97,15 @@ public record Job(
         }
         RowFilter filter = filter(batches);
         return filter.rollUp(sql.rollup()) ? filter : null;
+    }
+
+    /** A filter whose rows can stand for the fragment's first rows, or null. */
+    public @Nullable RowFilter top(Consumer<ColumnBatch> batches) {
+        if (sql == null || sql.top() == null) {
+            return null;
+        }
+        RowFilter filter = filter(batches);
+        return filter.keepTop(sql.top()) ? filter : null;
     }
 
     public RowFilter filter(Consumer<ColumnBatch> batches) {

@@ -2,6 +2,7 @@ package io.tidewater.scan.worker;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.filter.Top;
 import io.tidewater.columns.parquet.FileRead;
 import io.tidewater.columns.parquet.Footer;
 import io.tidewater.core.ErrorCode;
@@ -25,12 +26,14 @@ import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one task on a worker's thread: first its hot ranges, then its files. */
@@ -90,7 +93,8 @@ final class TaskRun {
         this.picksRows = job.picksRows()
                 || rollup != null
                 || (removal != null && removal.floors().mayRemove(task.hot()));
-        this.filter = rollup != null ? rollup : job.filter(job.sql() == null ? exchange::add : this::pick);
+        RowFilter direct = rollup != null ? rollup : job.top(exchange::add);
+        this.filter = direct != null ? direct : job.filter(job.sql() == null ? exchange::add : this::pick);
         this.kept = rollup == null || job.key() != null
                 ? null
                 : tools.rollups()
@@ -148,10 +152,9 @@ final class TaskRun {
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            return readFiles(
-                    task.files(),
-                    task.fileFilter(),
-                    OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching));
+            OpenFiles.Origin origin = OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching);
+            Top top = filter.top();
+            return top == null ? readFiles(task.files(), task.fileFilter(), origin) : readBestFirst(top, origin);
         };
         try {
             return kept == null || task.fileFilter() != null
@@ -160,6 +163,28 @@ final class TaskRun {
         } finally {
             endFetching();
         }
+    }
+
+    /** The rows of the first few files usually rule out the rest, whose pages are then never fetched. */
+    private Tier readBestFirst(Top top, OpenFiles.Origin origin) {
+        long startNanos = System.nanoTime();
+        List<StoredFile> ordered;
+        Tier read;
+        try (OpenFiles files = new OpenFiles(tools.files(), task.files(), origin)) {
+            List<Long> ranks = files.prepare(
+                    (_, footer) -> top.bestRankIn(footer.extentOf(top.by().fieldId())));
+            ordered = IntStream.range(0, ranks.size())
+                    .boxed()
+                    .sorted(Comparator.comparing(ranks::get, Comparator.reverseOrder()))
+                    .map(task.files()::get)
+                    .toList();
+            read = new Tier(0, 0, 0, files.fetchedBytes(), 0, microsSince(startNanos));
+        }
+        for (int from = 0; from < ordered.size(); from = 2 * from + 1) {
+            List<StoredFile> next = ordered.subList(from, Math.min(ordered.size(), 2 * from + 1));
+            read = read.plus(readFiles(next, task.fileFilter(), origin));
+        }
+        return read;
     }
 
     /** Files are prepared on several threads. A task for DuckDB says nothing, since it has heavy work still to come. */

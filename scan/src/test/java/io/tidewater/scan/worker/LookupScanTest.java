@@ -3,8 +3,10 @@ package io.tidewater.scan.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.filter.Top;
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
@@ -15,6 +17,7 @@ import io.tidewater.scan.engine.Statement;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,6 +61,29 @@ class LookupScanTest extends ScanFixture {
         assertThat(new ScanProtocol.End(PositionRanges.EMPTY, ScanStatistics.Tier.NONE, slow, 0)
                         .longestWait("n1", 1_000))
                 .isEqualTo(new Wait(Wait.Cause.STORE, "n1", 900));
+    }
+
+    @Test
+    void theLatestRowsOfAKeyAreReadFromTheNewestFilesAlone() {
+        for (int file = 0; file < 8; file++) {
+            BatchBuilder rows = new BatchBuilder(SCHEMA.columns());
+            for (int row = 0; row < 10; row++) {
+                rows.addRow(7L, row == 3 ? null : Instant.ofEpochSecond(10 * file + row), 10 * file + row, "");
+            }
+            table.append(0, rows.buildForWrite());
+            table.seal("n1");
+        }
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        ScanRequest.Fragment latest = new ScanRequest.Fragment(
+                "r", Statement.of("SELECT error('unused')"), null, false, new Top(TIME, true, 11, List.of(AMOUNT)));
+        Scans.Result result =
+                scan(new ScanRequest(table.cut(), null, List.of(AMOUNT, KEY, TIME), List.of(key), latest));
+
+        assertThat(Results.rowsOf(result.drain()))
+                .extracting(List::getFirst)
+                .contains(79, 78, 77, 76, 75, 74, 72, 71, 70, 69, 68)
+                .doesNotContain(67);
+        assertThat(result.statistics().cold().rows()).isLessThanOrEqualTo(30);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.columns.rollup.Rollup;
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.sql.plan.Conditions.Condition;
@@ -93,7 +94,7 @@ final class BlockPlanner {
             if (table.equals(driver)) {
                 return filtered(Read.Fragment.ROWS, table, filters.of(table));
             }
-            broadcast.add(filteredScan(table, table(table), List.of(), Query.Limit.NONE));
+            broadcast.add(filteredScan(table, table(table), List.of(), Query.Limit.NONE, null));
             return new Relation.Table(List.of(broadcast.getLast().input()), table.alias());
         });
         boolean isAllConditions = broadcast.isEmpty()
@@ -107,7 +108,8 @@ final class BlockPlanner {
                 isAllConditions
                         ? Rollups.of(aggregation.partials(), name -> field(source, name))
                                 .orElse(null)
-                        : null);
+                        : null,
+                null);
         return aggregation.finish(
                 add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
     }
@@ -125,7 +127,8 @@ final class BlockPlanner {
                 context.binder().print(aggregation.partials().fromRows(hits, null)),
                 Results.columnsOf(aggregation.partials().columns()),
                 List.of(),
-                rollup);
+                rollup,
+                null);
         return aggregation.finish(search(table, indexed, fragment, null));
     }
 
@@ -186,8 +189,25 @@ final class BlockPlanner {
             return block.withBody(
                     select.withFrom(filtered(search(table, indexed, null, ranking), table, indexed.rest())));
         }
-        Read.Scan scan = filteredScan(table, table(table), keys, new Query.Limit(wanted, null, false));
+        Source.Table source = table(table);
+        List<Condition> conditions = conditions(table, source);
+        boolean isLookup = Conditions.namesKeys(conditions, source.definition())
+                && conditions.size() == filters.of(table).size();
+        Read.Ranking ranking = isLookup && !keys.isEmpty() ? rankingOf(keys, limit, count, source) : null;
+        Read.Scan scan = filteredScan(table, source, keys, new Query.Limit(wanted, null, false), ranking);
         return block.withBody(select.withFrom(new Relation.Table(List.of(add(scan)), table.alias())));
+    }
+
+    /** Null unless nodes can find the first rows without DuckDB. */
+    private static Read.@Nullable Ranking rankingOf(
+            List<Order> keys, Query.Limit limit, Expr count, Source.Table source) {
+        Order first = keys.getFirst();
+        return first.value() instanceof Expr.Name name && !first.nullsFirst()
+                ? field(source, name)
+                        .filter(column -> Values.isIntegral(column.type()))
+                        .map(by -> new Read.Ranking(count, limit.offset(), by, first.descending(), keys.size() > 1))
+                        .orElse(null)
+                : null;
     }
 
     /** A star shifts the items' numbers, and one with REPLACE, RENAME or COLUMNS can give a name another meaning. */
@@ -229,10 +249,15 @@ final class BlockPlanner {
             return filtered(add(scan), table, own);
         }
         return new Relation.Table(
-                List.of(add(filteredScan(table, source, List.of(), Query.Limit.NONE))), table.alias());
+                List.of(add(filteredScan(table, source, List.of(), Query.Limit.NONE, null))), table.alias());
     }
 
-    private Read.Scan filteredScan(Relation.Table table, Source.Table source, List<Order> keys, Query.Limit limit) {
+    private Read.Scan filteredScan(
+            Relation.Table table,
+            Source.Table source,
+            List<Order> keys,
+            Query.Limit limit,
+            Read.@Nullable Ranking ranking) {
         List<Column> sent = fields(table, source, List.of());
         String alias = table.alias().name();
         Select rows = Select.of(
@@ -247,7 +272,8 @@ final class BlockPlanner {
                 context.binder().print(new Query(List.of(), rows, keys, limit)),
                 Results.columnsOf(sent),
                 List.of(),
-                null);
+                null,
+                ranking);
         List<Column> fields = new ArrayList<>(sent);
         scanned(table, source).stream().filter(field -> !sent.contains(field)).forEach(fields::add);
         return new Read.Scan(input(table), source.definition(), fields, conditions(table, source), fragment);

@@ -1,11 +1,10 @@
 package io.tidewater.sql.plan;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
-import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
@@ -41,10 +40,10 @@ public final class Planner {
 
     private final Engine engine;
     private final Parser parser;
-    private final Cache<String, ParsedSelect> statements = Caches.ofCount(CACHED_STATEMENTS);
-    private final Cache<Shape, Plan> plans = Caches.ofCount(CACHED_STATEMENTS);
+    private final Memo<String, ParsedSelect> statements = new Memo<>(CACHED_STATEMENTS);
+    private final Memo<Shape, Plan> plans = new Memo<>(CACHED_STATEMENTS);
 
-    private final Cache<Use, String> typesOfUses = Caches.ofCount(CACHED_STATEMENTS);
+    private final Memo<Use, String> typesOfUses = new Memo<>(CACHED_STATEMENTS);
 
     public Planner(Engine engine) {
         this.engine = engine;
@@ -55,8 +54,7 @@ public final class Planner {
     public ParsedSelect parse(String sql, int start, Deadline deadline) {
         return sql.length() > MAX_CACHED_CHARS
                 ? new ParsedSelect(parser.parse(sql, start, deadline))
-                : Caches.getOrCompute(
-                        statements, sql, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
+                : statements.get(sql, deadline, () -> new ParsedSelect(parser.parse(sql, start, deadline), true));
     }
 
     /**
@@ -75,7 +73,7 @@ public final class Planner {
                 .collect(Collectors.toMap(number -> number, number -> arguments.literal(new Expr.Parameter(number))));
         Shape shape = new Shape(statement, literals, sources, smallTables, true);
         return statement.isRemembered() && literals.toString().length() <= MAX_CACHED_CHARS
-                ? Caches.getOrCompute(plans, shape, () -> plan(shape, arguments, deadline))
+                ? plans.get(shape, deadline, () -> plan(shape, arguments, deadline))
                 : plan(shape, arguments, deadline);
     }
 
@@ -98,24 +96,23 @@ public final class Planner {
         if (!TextParameters.areIn(given)) {
             return statement;
         }
-        IntFunction<String> typeOfUse =
-                index -> Caches.getOrCompute(typesOfUses, new Use(statement, sources, index), () -> {
-                    Binder binder = new Binder(engine, 1, List.of(), deadline);
-                    Query open = TextParameters.leavingOpen(statement.query(), index, arguments);
-                    try {
-                        return binder.describe(declare(open, new HashMap<>(sources), binder)).parameters().stream()
-                                .findFirst()
-                                .map(ResultColumn::sqlType)
-                                .orElse(ResultColumn.UNKNOWN_TYPE);
-                    } catch (TidewaterException e) {
-                        if (e.code() != ErrorCode.INVALID_SQL) {
-                            throw e;
-                        }
-                        // The statement's own error comes first, if it has one.
-                        describe(statement, sources, deadline);
-                        return ResultColumn.UNKNOWN_TYPE;
-                    }
-                });
+        IntFunction<String> typeOfUse = index -> typesOfUses.get(new Use(statement, sources, index), deadline, () -> {
+            Binder binder = new Binder(engine, 1, List.of(), deadline);
+            Query open = TextParameters.leavingOpen(statement.query(), index, arguments);
+            try {
+                return binder.describe(declare(open, new HashMap<>(sources), binder)).parameters().stream()
+                        .findFirst()
+                        .map(ResultColumn::sqlType)
+                        .orElse(ResultColumn.UNKNOWN_TYPE);
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.INVALID_SQL) {
+                    throw e;
+                }
+                // The statement's own error comes first, if it has one.
+                describe(statement, sources, deadline);
+                return ResultColumn.UNKNOWN_TYPE;
+            }
+        });
         return statement.with(TextParameters.settle(statement.query(), given, typeOfUse, shown));
     }
 

@@ -57,15 +57,21 @@ public sealed interface Read {
      *
      * @param broadcast small tables that it joins with
      * @param rollup the same as the SQL, if the scan's conditions all turn into exact filters
+     * @param ranking likewise, for the first rows of some keys
      */
     record Fragment(
             Work work,
             String sql,
             List<ResultColumn> columns,
             List<Scan> broadcast,
-            @Nullable Rollup rollup) {
+            @Nullable Rollup rollup,
+            @Nullable Ranking ranking) {
         /** The name by which its SQL reads the scanned rows. */
         public static final String ROWS = "scanned";
+
+        public boolean needsNoEngine() {
+            return rollup != null || ranking != null;
+        }
     }
 
     /** The rows that an index finds, or a fragment's partial aggregates of them. {@code query} is a string or a parameter. */
@@ -85,7 +91,7 @@ public sealed interface Read {
         }
     }
 
-    /** A search's LIMIT, OFFSET and first sort key, which for the indexed text is its score. */
+    /** A LIMIT, OFFSET and first sort key, which for a search's indexed text is its score. */
     record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending, boolean hasMoreKeys) {}
 
     /** A view's partial rows. The conditions are on its keys. */

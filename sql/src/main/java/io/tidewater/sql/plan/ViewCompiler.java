@@ -1,10 +1,9 @@
 package io.tidewater.sql.plan;
 
-import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
-import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -30,7 +29,7 @@ public final class ViewCompiler {
 
     private final Engine engine;
     private final Parser parser;
-    private final Cache<ViewDefinition, ViewPlan> plans = Caches.ofCount(CACHED_PLANS);
+    private final Memo<ViewDefinition, ViewPlan> plans = new Memo<>(CACHED_PLANS);
 
     public ViewCompiler(Engine engine) {
         this.engine = engine;
@@ -51,7 +50,7 @@ public final class ViewCompiler {
 
     /** Plans are cached. The name in FROM is not looked at, since the table may have been renamed. */
     public ViewPlan compile(TableDefinition table, ViewDefinition view, Deadline deadline) {
-        return Caches.getOrCompute(plans, view, () -> {
+        return plans.get(view, deadline, () -> {
             try {
                 return split(table, view, deadline);
             } catch (NotPushable e) {

@@ -159,7 +159,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
     private QueryResult run(Command command, RunningQuery query) {
         return switch (command) {
             case Command.Select(int start) -> {
-                Selects.Planned select = plan(start, query);
+                query.beginStep(Wait.Cause.PLANNING);
+                Selects.Planned select = selects.planShared(start, query);
                 BatchStream rows = select.start();
                 yield new StatementResult("SELECT", head(select.plan().columns(), select.snapshot()), rows, query);
             }
@@ -189,13 +190,8 @@ public final class Coordinator implements SqlService, AutoCloseable {
         };
     }
 
-    private Selects.Planned plan(int start, RunningQuery query) {
-        query.beginStep(Wait.Cause.PLANNING);
-        return selects.plan(selects.parse(query.sql(), start, query.deadline()), query);
-    }
-
     private QueryResult explain(Command.Explain explain, RunningQuery query) {
-        Selects.Planned select = plan(explain.start(), query);
+        Selects.Planned select = selects.plan(selects.parse(query.sql(), explain.start(), query.deadline()), query);
         List<String> totals = new ArrayList<>();
         if (explain.analyze()) {
             long plannedMicros = query.elapsedMicros();

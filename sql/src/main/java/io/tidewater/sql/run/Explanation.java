@@ -61,6 +61,9 @@ final class Explanation {
             if (pruned.exact() && scan.fragment().rollup() != null) {
                 lines.add(inner + "or rolls its rows up directly");
             }
+            if (pruned.exact() && scan.fragment().ranking() != null) {
+                lines.add(inner + "or picks its first rows directly");
+            }
         }
         MeteredStream stream = inputs.opened(read);
         if (stream != null) {

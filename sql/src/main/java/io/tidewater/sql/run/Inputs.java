@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.columns.filter.Top;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.ColumnType;
@@ -224,7 +225,8 @@ final class Inputs {
                     Read.Fragment.ROWS,
                     new Statement(scan.fragment().sql(), arguments.values(), joined),
                     pruned.exact() ? scan.fragment().rollup() : null,
-                    scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT);
+                    scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT,
+                    pruned.exact() ? topOf(scan, scan.fragment()) : null);
         }
         Cut cut = snapshot.cut(scan.table().id());
         Scans.Result result = readers.scans()
@@ -233,6 +235,18 @@ final class Inputs {
                         query.deadline());
         result.whenFetching(onFetching);
         return result;
+    }
+
+    private @Nullable Top topOf(Read.Scan scan, Read.Fragment fragment) {
+        Read.Ranking written = fragment.ranking();
+        Searches.Ranking ranking = written == null ? null : ranking(written);
+        return written == null || ranking == null
+                ? null
+                : new Top(
+                        written.by(),
+                        written.descending(),
+                        ranking.count(),
+                        scan.fields().subList(0, fragment.columns().size()));
     }
 
     /** A search for NULL matches nothing. */

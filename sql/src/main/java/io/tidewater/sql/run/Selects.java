@@ -1,6 +1,8 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
@@ -14,6 +16,7 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.DirectStream;
 import io.tidewater.sql.direct.Steps;
 import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.PlainSelect;
 import io.tidewater.sql.plan.Plan;
@@ -48,6 +51,7 @@ final class Selects {
     private final ViewCompiler views;
     private final SystemTables systemTables;
     private final Planner planner;
+    private final SharedPlans sharedPlans = new SharedPlans();
     private final Admission admission;
     private final long smallRows;
 
@@ -79,10 +83,10 @@ final class Selects {
         private final Inputs inputs;
         private Plan plan;
 
-        private Planned(ParsedSelect parsed, RunningQuery query, boolean shown) {
+        private Planned(ParsedSelect parsed, List<@Nullable Object> params, RunningQuery query, boolean shown) {
             this.query = query;
             Deadline deadline = query.deadline();
-            arguments = new Arguments(query.request().params(), parsed.parameterCount(), query.startedAt());
+            arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
                     entries.values().stream().map(Entry::table).toList();
@@ -91,7 +95,7 @@ final class Selects {
             snapshot = new Snapshot(tables.stream().map(TableDefinition::id).toList(), readers, smallRows, query);
             query.beginStep(Wait.Cause.PLANNING);
             sources = sources(parsed, entries, table -> snapshot.cut(table.id()).schemaVersion(), deadline);
-            statement = planner.settleTexts(parsed, sources, query.request().params(), arguments, shown, deadline);
+            statement = planner.settleTexts(parsed, sources, params, arguments, shown, deadline);
             inputs = new Inputs(engine, readers, systemTables, query, snapshot, arguments);
             plan = planner.plan(
                     statement, sources, statement.hasJoins() ? snapshot.smallTables() : Set.of(), arguments, deadline);
@@ -166,12 +170,38 @@ final class Selects {
     }
 
     Planned plan(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query, true);
+        return new Planned(statement, query.request().params(), query, true);
+    }
+
+    /** Plans the query's SELECT, which starts at this index. It may share a plan with others that differ in their literals. */
+    Planned planShared(int start, RunningQuery query) {
+        Deadline deadline = query.deadline();
+        try {
+            Literals shared = sharedPlans.find(query.sql(), query.request().params(), deadline, shape -> {
+                ParsedSelect statement = parse(shape.sql(), start, deadline);
+                Map<String, Entry> entries = lookUp(statement, query.access(), deadline);
+                return planner.plan(
+                        statement,
+                        sources(statement, entries, table -> table.schema().version(), deadline),
+                        Set.of(),
+                        new Arguments(shape.params(), statement.parameterCount(), query.startedAt()),
+                        deadline);
+            });
+            if (shared != null) {
+                return new Planned(parse(shared.sql(), start, deadline), shared.params(), query, true);
+            }
+        } catch (TidewaterException e) {
+            // The statement as written has the same fault, and its error will point into the user's own text.
+            if (e.code() != ErrorCode.INVALID_SQL) {
+                throw e;
+            }
+        }
+        return plan(parse(query.sql(), start, deadline), query);
     }
 
     /** For a SELECT whose columns are converted before anyone sees them. */
     Planned planSource(ParsedSelect statement, RunningQuery query) {
-        return new Planned(statement, query, false);
+        return new Planned(statement, query.request().params(), query, false);
     }
 
     /** Under the current schema, and for any caller. */

@@ -1,4 +1,4 @@
-package io.tidewater.reads.statement;
+package io.tidewater.sql.plan;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.tidewater.reads.statement;
+package io.tidewater.sql.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

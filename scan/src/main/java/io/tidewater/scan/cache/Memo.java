@@ -1,0 +1,37 @@
+package io.tidewater.scan.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** A bounded cache of values that take long to compute, so that callers who want the same one at once share the work. */
+public final class Memo<K, V> {
+    private final Cache<K, V> values;
+    private final Map<K, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
+
+    public Memo(int maxCount) {
+        values = Caches.ofCount(maxCount);
+    }
+
+    /** A failure is not shared, since it may come from one caller's deadline or arguments. The others then try for themselves. */
+    public V get(K key, Deadline deadline, Supplier<V> compute) {
+        V known = values.getIfPresent(key);
+        if (known != null) {
+            return known;
+        }
+        CompletableFuture<Void> mine = new CompletableFuture<>();
+        CompletableFuture<Void> other = underWay.putIfAbsent(key, mine);
+        try {
+            if (other != null) {
+                deadline.await(other);
+            }
+            return Caches.getOrCompute(values, key, compute);
+        } finally {
+            underWay.remove(key, mine);
+            mine.complete(null);
+        }
+    }
+}

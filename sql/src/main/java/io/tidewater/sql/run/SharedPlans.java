@@ -1,0 +1,83 @@
+package io.tidewater.sql.run;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.scan.cache.Memo;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Conditions.Condition;
+import io.tidewater.sql.plan.Literals;
+import io.tidewater.sql.plan.Plan;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Step;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets statements that differ only in the literals of their WHERE run as one, which is then planned once. That is done only where
+ * Java alone turns every literal into a filter, so DuckDB's reading of a parameter cannot differ from that of its literal.
+ */
+final class SharedPlans {
+    private static final int MAX_SHAPES = 1_024;
+    private static final int MAX_CHARS = 8 << 10;
+
+    private final Cache<String, String> firstTexts = Caches.ofCount(MAX_SHAPES);
+    /** Empty for a shape that cannot be shared. */
+    private final Memo<String, List<Condition>> conditions = new Memo<>(MAX_SHAPES);
+
+    /**
+     * The statement with parameters, or null if it should run as written.
+     *
+     * @param planner is asked once for a shape, when that has come with different literals
+     */
+    @Nullable
+    Literals find(String sql, List<@Nullable Object> params, Deadline deadline, Function<Literals, Plan> planner) {
+        // Too many values must stay an error.
+        if (sql.length() > MAX_CHARS || !(params.isEmpty() || sql.contains("$" + params.size()))) {
+            return null;
+        }
+        Literals shape = Literals.extract(sql, params);
+        if (shape.params().size() == params.size() || sql.equals(firstTexts.get(shape.sql(), _ -> sql))) {
+            return null;
+        }
+        List<Condition> all = conditions.get(shape.sql(), deadline, () -> {
+            try {
+                return conditionsOf(planner.apply(shape));
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.INVALID_SQL) {
+                    throw e;
+                }
+                return List.of();
+            }
+        });
+        Arguments arguments = new Arguments(shape.params(), shape.params().size(), Instant.now());
+        return !all.isEmpty() && Pruning.inJava(arguments).exactFilters(all).isPresent() ? shape : null;
+    }
+
+    private static List<Condition> conditionsOf(Plan plan) {
+        List<Step> steps = plan.steps();
+        if (steps == null) {
+            return List.of();
+        }
+        List<Condition> all = new ArrayList<>();
+        switch (plan.reads().getFirst()) {
+            case Read.Scan scan
+            when scan.fragment() == null || scan.fragment().needsNoEngine() -> all.addAll(scan.conditions());
+            case Read.View view -> all.addAll(view.conditions());
+            default -> {
+                return List.of();
+            }
+        }
+        for (Step step : steps) {
+            if (step instanceof Step.Filter filter) {
+                all.addAll(filter.conditions());
+            }
+        }
+        return all;
+    }
+}
