@@ -76,7 +76,7 @@ class TwinsTest {
     void theCopyMovesWhenItsNodeIsLostAndGoesWithTheOriginal() {
         readAndAwaitCopy();
         caches.get("a").twins().setOthers(List.of(THIRD));
-        await("the copies", () -> metric("a", "cache_copied_bytes_total") == 2 * content.length);
+        await("the copies", () -> metric("a", "cache_copied_bytes_total") == 2L * content.length);
         assertThat(metric(THIRD, "cache_bytes")).isEqualTo(content.length);
 
         caches.get("a").forget(KEY, content.length);
