@@ -90,10 +90,10 @@ public final class CheckOptions {
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
-            description =
-                    "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
-                            + " minority-cut, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks, paused-survivors,"
-                            + " stopped-survivors, disk-from-before-restore, second-cluster, kill-engine, drain, replace and store.")
+            description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
+                    + " minority-cut, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks, paused-survivors,"
+                    + " stopped-survivors, disk-from-before-restore,"
+                    + " all-disks-from-before-restore, second-cluster, kill-engine, drain, replace and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")

@@ -93,8 +93,11 @@ public final class Injector {
             }
             case MINORITY_CUT -> cutOffTwo(random);
             case CLOCK_JUMP -> jumpClocks(random);
-            case PAUSED_SURVIVORS, STOPPED_SURVIVORS, DISK_FROM_BEFORE_RESTORE, SECOND_CLUSTER ->
-                restores.play(kind, node, random);
+            case PAUSED_SURVIVORS,
+                    STOPPED_SURVIVORS,
+                    DISK_FROM_BEFORE_RESTORE,
+                    ALL_DISKS_FROM_BEFORE_RESTORE,
+                    SECOND_CLUSTER -> restores.play(kind, node, random);
             case EMPTY_DISK -> {
                 kill(kind, List.of(node));
                 testbed.wipe(node);

@@ -7,7 +7,6 @@ import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -20,7 +19,10 @@ public final class Restores {
     /** Longer than it takes to start three nodes on busy cores and restore from the store. */
     private static final long SECOND_CLUSTER_MILLIS = 50_000;
 
+    private static final long START_MILLIS = 25_000;
     private static final long POLL_MILLIS = 500;
+    private static final String OLD = ".old";
+    private static final String CURRENT = ".current";
 
     private final Testbed testbed;
     private final List<String> voters;
@@ -41,6 +43,7 @@ public final class Restores {
             case PAUSED_SURVIVORS -> outlive(kind, others -> others.forEach(testbed::pause), testbed::resume);
             case STOPPED_SURVIVORS -> outlive(kind, testbed::kill, testbed::start);
             case DISK_FROM_BEFORE_RESTORE -> bringBackDisk(node, random);
+            case ALL_DISKS_FROM_BEFORE_RESTORE -> bringBackAllDisks(random);
             case SECOND_CLUSTER -> startSecondCluster();
             default -> throw new IllegalArgumentException(kind + " is no restore");
         }
@@ -59,19 +62,47 @@ public final class Restores {
     }
 
     private void bringBackDisk(String node, SplittableRandom random) throws IOException {
-        Path disk = testbed.stateOf(node);
-        Path kept = disk.resolveSibling(node + ".old");
-        events.accept(new Event.Fault(FaultKind.DISK_FROM_BEFORE_RESTORE.toString(), node, true));
-        testbed.kill(testbed.nodes());
-        Files.move(disk, kept);
+        restoreKeeping(FaultKind.DISK_FROM_BEFORE_RESTORE, List.of(node), random);
+        testbed.wipe(node);
+        putBack(List.of(node), OLD);
+        dismiss(List.of(node));
+    }
+
+    /** The whole replaced cluster runs again for a while, with its quorum. Then its successor's disks return. */
+    private void bringBackAllDisks(SplittableRandom random) throws IOException {
+        List<String> nodes = testbed.nodes();
+        restoreKeeping(FaultKind.ALL_DISKS_FROM_BEFORE_RESTORE, nodes, random);
+        setAside(nodes, CURRENT);
+        putBack(nodes, OLD);
+        Pause.millis(START_MILLIS + HAUNT_MILLIS);
+        events.accept(new Event.Fault("dismiss", String.join(" ", nodes), true));
+        nodes.forEach(testbed::wipe);
+        putBack(nodes, CURRENT);
+    }
+
+    /** Restores the cluster from empty disks, having set aside those of some nodes. */
+    private void restoreKeeping(FaultKind kind, List<String> nodes, SplittableRandom random) throws IOException {
+        events.accept(new Event.Fault(kind.toString(), String.join(" ", nodes), true));
+        setAside(nodes, OLD);
         restore(testbed.nodes());
         progress.awaitRecovery();
         Pause.millis(random.nextLong(3_000));
-        events.accept(new Event.Fault("return", node, true));
-        testbed.wipe(node);
-        Files.move(kept, disk);
-        testbed.start(node);
-        dismiss(List.of(node));
+        events.accept(new Event.Fault("return", String.join(" ", nodes), true));
+    }
+
+    /** It kills every node. */
+    private void setAside(List<String> nodes, String suffix) throws IOException {
+        testbed.kill(testbed.nodes());
+        for (String node : nodes) {
+            Files.move(testbed.stateOf(node), testbed.stateOf(node).resolveSibling(node + suffix));
+        }
+    }
+
+    private void putBack(List<String> nodes, String suffix) throws IOException {
+        for (String node : nodes) {
+            Files.move(testbed.stateOf(node).resolveSibling(node + suffix), testbed.stateOf(node));
+        }
+        nodes.forEach(testbed::start);
     }
 
     private void restore(List<String> nodes) {
