@@ -36,15 +36,21 @@ These ran with `--lib`, at 60 to 100 batches a second, on four cores. Each line 
 
 | Fault | Nodes, seed, seconds | Found |
 |---|---|---|
-| None needed | | A backfill that is lost (`BackfillsKept`, in all four runs); a retry refused after `ALTER` (`ErrorsProper` or `NamesFollowed`, in three); a status that falls (`StatusRises`, in two) |
+| None needed | | A backfill that is lost (`BackfillsKept`, in all five runs); a retry refused after `ALTER` (`ErrorsProper` or `NamesFollowed`, in three); a status that falls (`StatusRises`, in two) |
 | `minority-cut` | 5, 2, 172 | Revoked keys that work and valid ones refused (`KeysKept`, 16 times); a write under a name that was gone, and a column denied (`NamesFollowed`) |
 | `clock-jump` | The same run | A row gone before its time (`RetentionExact`, once) |
 | `paused-survivors` | 5, 3, 245 | 17 replicated batches lost (`LevelsKept`), and seven more rules |
-| `stopped-survivors` | The same run | **Nothing seen.** The examples that the report printed all follow the paused ones |
+| `stopped-survivors` | The same run | **Nothing.** They answered no call |
 | `second-cluster` | 5, 3, stopped at 172 | It served after 24 s (`OneCluster`), and the first cluster's `durable` stage stalled |
 | `disk-from-before-restore` | 3, 3, 92 | **Nothing** that was due to the fault |
+| `all-disks-from-before-restore` | 3, 3, 196 | 163 replicated batches lost (`LevelsKept`), and seven more rules. We added it because the two other returns of old disks had found nothing |
 
 No run caught 0.2.0 acknowledging a lost row as `durable`, which it can do. One write in 500 asks for that level, and few of those meet a survivor.
+
+## What it found in 0.3.0
+
+With all the old disks put back after a restore, the replaced cluster acknowledged one write as `replicated`, and it was lost. The store was reachable, but the cores were
+overloaded. The logs show a new controller leader that registered the nodes at once. In the code, it granted leases without waiting for its first read of the cluster's record.
 
 ## Our own mistakes
 
