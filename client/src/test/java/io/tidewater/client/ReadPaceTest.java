@@ -12,7 +12,7 @@ class ReadPaceTest {
     @Test
     void readsUseMoreNodesOnlyAsTheyBecomeFrequentOrConcurrent() {
         for (int read = 0; read < 50; read++) {
-            assertThat(pace.nodesFor(1, read * 200 * MILLI)).isEqualTo(4);
+            assertThat(pace.nodesFor(1, read * MILLI * 200)).isEqualTo(4);
         }
         assertThat(pace.nodesFor(30, 10_000 * MILLI)).isEqualTo(30);
         int nodes = 0;
