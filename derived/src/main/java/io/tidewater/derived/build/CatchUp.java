@@ -1,5 +1,6 @@
 package io.tidewater.derived.build;
 
+import io.tidewater.spi.task.Threads;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * no other.
  */
 final class CatchUp implements Task.Step {
-    private static final long RETRY_FAILED_MILLIS = 15_000;
+    
     private static final long WAIT_FOR_STORE_MILLIS = 500;
     private static final int MAX_UNSAVED_PIECES = 4;
 
@@ -38,14 +39,14 @@ final class CatchUp implements Task.Step {
         void beforeReadingFiles();
     }
 
-    private record Failure(String message, long retryAtNanos) {}
+    
 
     private final DerivationState state;
     private final PieceMaker maker;
     private final History history;
     private final PieceKind.Limits limits;
     private final Listener listener;
-    private final Map<Integer, Failure> failures = new ConcurrentSkipListMap<>();
+    private final Failures failures = new Failures();
 
     private long stepRows;
     private Backlog backlog = Backlog.EMPTY;
@@ -66,37 +67,30 @@ final class CatchUp implements Task.Step {
 
     /** A piece cannot be saved until the gaps before it are filled. Any thread may call. */
     boolean wantsNewRows(int partition) {
-        return !failures.containsKey(partition) && !parked.contains(partition);
+        return !failures.has(partition) && !parked.contains(partition);
     }
 
     /** Why there are gaps, or empty if there are none. Any thread may call. */
     String reason() {
-        return failures.entrySet().stream()
-                .findFirst()
-                .map(first -> "Fails on partition %d%s: %s"
-                        .formatted(
-                                first.getKey(),
-                                failures.size() > 1 ? " and %d more".formatted(failures.size() - 1) : "",
-                                first.getValue().message))
-                .orElse(state.gaps().isEmpty() ? "" : "Backfilling" + progress);
+        String failure = failures.reason(); return !failure.isEmpty() || state.gaps().isEmpty() ? failure : "Backfilling" + progress;
     }
 
     @Override
     public long run() throws IOException {
-        failures.keySet().retainAll(partitionsOf(state.gaps()));
+        failures.keepOnly(partitionsOf(state.gaps()));
         if (dueGaps().isEmpty()) {
             backlog = Backlog.EMPTY;
             parked = Set.of();
             doneRows = 0;
             progress = "";
-            return failures.isEmpty() ? Task.SLEEP : RETRY_FAILED_MILLIS;
+            return failures.reason().isEmpty() ? Task.SLEEP : Failures.RETRY_MILLIS;
         }
         List<Chain.Link> links = state.links();
         long readyBytes =
                 Chain.sizeBytes(Chain.followingOn(links, state.manifest().boundary()));
         boolean isCrowded = Chain.sizeBytes(links) - readyBytes > limits.fullBytes();
         parked = isCrowded ? partitionsOf(backlog.ranges()) : Set.of();
-        Piece hot = maker.buildFromHotTier(dueGaps().onlyPartitions(this::wantsNewRows));
+        Piece hot = maker.buildFromHotTier(unplanned().onlyPartitions(this::wantsNewRows));
         if (hot != null) {
             doneRows += Backlog.rowsAtLeast(hot.ranges());
             listener.fill(hot);
@@ -127,11 +121,7 @@ final class CatchUp implements Task.Step {
     }
 
     private PositionRanges dueGaps() {
-        long now = System.nanoTime();
-        return state.gapsToFill().onlyPartitions(partition -> {
-            Failure failure = failures.get(partition);
-            return failure == null || failure.retryAtNanos - now <= 0;
-        });
+        long now = Threads.nowMillis(); return state.gapsToFill().onlyPartitions(partition -> failures.isDue(partition, now));
     }
 
     /** It first forgets the backlog of each partition that has moved, or whose gap has changed, since it was surveyed. */
@@ -144,7 +134,8 @@ final class CatchUp implements Task.Step {
     }
 
     private void build(PositionRanges step) throws IOException {
-        long rows = backlog.only(step).rowCount();
+        if (!failures.isDue(step.partition(0), Threads.nowMillis())) { return; }
+long rows = backlog.only(step).rowCount();
         try {
             Piece piece = history.build(step);
             long fittingRows = (long) ((double) rows * limits.fullBytes() / piece.sizeBytes());
@@ -156,7 +147,7 @@ final class CatchUp implements Task.Step {
             backlog = backlog.minus(step);
             Set<Integer> finished = partitionsOf(step);
             finished.removeAll(partitionsOf(backlog.ranges()));
-            failures.keySet().removeAll(finished);
+            failures.succeeded(finished);
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.TOO_LARGE && rows > step.size()) {
                 stepRows = Math.max(1, rows / 4);
@@ -173,16 +164,9 @@ final class CatchUp implements Task.Step {
     }
 
     private void setAside(int partition, long after, TidewaterException cause) {
-        // Further lines quote the stage's own statement, which the user never wrote.
-        String message = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
-        long retryAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(RETRY_FAILED_MILLIS);
-        failures.put(partition, new Failure(message, retryAtNanos));
+        failures.add(partition, cause, Threads.nowMillis());
         backlog = backlog.minus(backlog.ranges().onlyPartitions(other -> other == partition));
-        dropPiecesBehindFailure(partition, after);
-    }
-
-    /** They could never be saved, nor any later piece of the other partitions in them. */
-    private void dropPiecesBehindFailure(int partition, long after) {
+        // They could never be saved, nor any later piece of the other partitions in them.
         PositionRanges later = PositionRanges.of(partition, after, Long.MAX_VALUE);
         state.drop(piece -> Chain.overlap(piece.ranges(), later));
     }

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param filters on the columns of pieces. Rows that fail one may be left out, or may not
  * @param rowFilters what those imply for the table's own rows
  * @param search for an index, what is sought
+ * @param totals for a view, how its rows may be merged. The columns are then the ones that it reads
  */
 public record Selection(
         List<Column> columns,
         List<ColumnFilter> filters,
         List<ColumnFilter> rowFilters,
         Expiry expiry,
-        @Nullable Sought search) {
+        @Nullable Sought search, @Nullable Rollup totals) {
+public Selection(List<Column> columns, List<ColumnFilter> filters, List<ColumnFilter> rowFilters, Expiry expiry, @Nullable Sought search) { this(columns, filters, rowFilters, expiry, search, null); }
+
     /**
      * The rows that match a search. With a rollup or a ranking, the filters are the query's whole condition, and the
      * columns include theirs.

@@ -1,5 +1,6 @@
 package io.tidewater.derived.view;
 
+import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.Deadline;
@@ -227,7 +228,7 @@ public final class ViewKind implements PieceKind {
 
     @Override
     public Finder finder(Selection selection) {
-        return Finder.ALL;
+        Rollup totals = selection.totals(); return totals == null ? Finder.ALL : new Totals(totals, layout().shown());
     }
 
     /** The rows are filtered in Java first, so a node that has none of the wanted ones never starts DuckDB. */

@@ -1,5 +1,7 @@
 package io.tidewater.derived.view;
 
+import java.util.function.UnaryOperator;
+import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -68,7 +70,14 @@ record ViewLayout(
                 : "SELECT * FROM (%s) ORDER BY %s".formatted(partialsSql, String.join(", ", order));
     }
 
-    /** The key whose values rise through a piece, if blocks have bounds for it. */
+    /** The same over the stored columns, given one over the partial columns of the view's own plan. */
+Rollup asStored(Rollup totals) {
+UnaryOperator<Column> same = column -> shown.get(column.fieldId() - Column.FIRST_USER_FIELD_ID);
+return new Rollup(totals.keys().stream().map(key -> new Rollup.Key(same.apply(key.column()), 1)).toList(),
+totals.measures().stream().map(measure -> new Rollup.Measure(measure.function(), same.apply(measure.column()))).toList());
+}
+
+/** The key whose values rise through a piece, if blocks have bounds for it. */
     @Nullable
     Column leadingKey() {
         if (timeKey != null) {

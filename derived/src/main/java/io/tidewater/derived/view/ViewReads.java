@@ -1,5 +1,6 @@
 package io.tidewater.derived.view;
 
+import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
@@ -59,7 +60,8 @@ public final class ViewReads implements Views {
                 : fromRows;
         Expiry expiry =
                 Expiry.of(key == null ? null : key.column(), cut.floors().highest());
-        Selection selection = new Selection(layout.shown(), read.keyFilters(), read.rowFilters(), expiry, null);
+        Rollup totals = read.totals() == null ? null : layout.asStored(read.totals());
+Selection selection = new Selection(totals == null ? layout.shown() : totals.columnsRead(), read.keyFilters(), read.rowFilters(), expiry, null, totals);
         return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.sql.extension;
 
+import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
@@ -19,6 +20,8 @@ public interface Views {
      * @param only if given, just the rows in these ranges
      * @param keyFilters on keys, by the field IDs of {@link ViewPlan#partialColumns}
      * @param rowFilters what those imply for the table's own rows, by the table's field IDs
+     * @param totals if given, only its partial columns are needed. Any row may have nulls in the others, and rows may be
+     *     merged by its keys
      */
     record Read(
             TableDefinition table,
@@ -27,7 +30,9 @@ public interface Views {
             Cut cut,
             @Nullable PositionRanges only,
             List<ColumnFilter> keyFilters,
-            List<ColumnFilter> rowFilters) {}
+            List<ColumnFilter> rowFilters, @Nullable Rollup totals) {
+public Read(TableDefinition table, ViewDefinition view, ViewPlan plan, Cut cut, @Nullable PositionRanges only, List<ColumnFilter> keyFilters, List<ColumnFilter> rowFilters) {
+this(table, view, plan, cut, only, keyFilters, rowFilters, null); } }
 
     /** Partial rows, as {@link ViewPlan#partialColumns} in order, that count each row within the cut exactly once. */
     BatchStream partials(Read read, Deadline deadline);

@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import java.util.Optional;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -123,7 +124,12 @@ final class Partials {
         return keys.get(index).overRows();
     }
 
-    /** What each key and then each state is computed as. */
+    /** Empty if the expression is not just a state. */
+Optional<Expr> mergeOf(Expr state) {
+return states.stream().filter(slot -> column(slot.name()).equals(state)).findFirst().map(Slot::merge);
+}
+
+/** What each key and then each state is computed as. */
     List<Expr> overRows() {
         return slots().stream().map(Slot::overRows).toList();
     }

@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.sql.tree.Query;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -94,8 +95,14 @@ public sealed interface Read {
     /** A LIMIT, OFFSET and first sort key, which for a search's indexed text is its score. */
     record Ranking(Expr count, @Nullable Expr offset, Column by, boolean descending, boolean hasMoreKeys) {}
 
-    /** A view's partial rows. The conditions are on its keys. */
-    record View(String input, Source.View view, List<Condition> conditions) implements Read {
+    /**
+     * A view's partial rows.
+     *
+     * @param conditions on its keys
+     * @param totals see {@link ViewTotals}
+     * @param limit if it has a count, any groups will do that are enough for it
+     */
+    record View(String input, Source.View view, List<Condition> conditions, @Nullable Rollup totals, Query.Limit limit) implements Read {
         @Override
         public List<ResultColumn> columns() {
             return Results.columnsOf(view.plan().partialColumns());

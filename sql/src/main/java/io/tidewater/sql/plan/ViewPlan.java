@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.batch.ResultColumn;
@@ -48,7 +49,10 @@ public final class ViewPlan {
         return aggregation.partials().keyCount();
     }
 
-    /** The view's own columns. */
+    /** How many of the keys are those of its GROUP BY. */
+public int groupKeyCount() { return aggregation.groupKeyCount(); }
+
+/** The view's own columns. */
     public List<ResultColumn> columns() {
         return aggregation.columns();
     }
@@ -111,7 +115,22 @@ public final class ViewPlan {
         return Optional.empty();
     }
 
-    private Optional<Column> column(Expr.Name name) {
+    /** How the state that the view's column of this name shows unchanged is merged, if that is plain. */
+Optional<Rollup.Measure> mergeShownAs(String name) {
+int index = columns().stream().map(ResultColumn::name).toList().indexOf(name);
+return aggregation.mergeOfColumn(index).flatMap(merge -> Rollups.merge(merge,
+state -> partialColumns.stream().filter(column -> Partials.column(column.name()).equals(state)).findFirst()));
+}
+
+boolean showsEachGroupOnce() { return aggregation.showsEachGroupOnce(); }
+
+/** Whether it has keys, and two rows are of one group just if their values are equal in Java. */
+boolean hasExactKeys() {
+return groupKeyCount() > 0 && partialColumns.stream().limit(groupKeyCount()).map(key -> key.type().kind())
+.noneMatch(List.of(ColumnType.Kind.REAL, ColumnType.Kind.DOUBLE, ColumnType.Kind.BLOB)::contains);
+}
+
+private Optional<Column> column(Expr.Name name) {
         return tableColumns.stream()
                 .filter(column -> column.name().equals(name.path().getLast()))
                 .findFirst();

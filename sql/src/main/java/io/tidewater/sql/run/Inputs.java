@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.sql.plan.Source;
 import io.tidewater.columns.filter.Top;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
@@ -46,7 +47,7 @@ final class Inputs {
     /** DuckDB multiplies estimates, which must not overflow. */
     private static final long MAX_ESTIMATED_ROWS = 1L << 32;
 
-    private static final int MAX_RANKED_HITS = 100_000;
+    private static final int MAX_FIRST_ROWS = 100_000;
 
     private final Engine engine;
     private final Readers readers;
@@ -196,22 +197,10 @@ final class Inputs {
     }
 
     private BatchStream open(Read read, Pruning.Result pruned) {
-        List<ColumnFilter> filters = pruned.filters();
         return switch (read) {
             case Read.Scan scan -> scan(scan, pruned);
             case Read.Search search -> search(search, pruned);
-            case Read.View(String _, var view, var _) ->
-                readers.views()
-                        .partials(
-                                new Views.Read(
-                                        view.table(),
-                                        view.definition(),
-                                        view.plan(),
-                                        snapshot.cut(view.table().id()),
-                                        snapshot.only(view.table().id()),
-                                        filters,
-                                        Pruning.rowFilters(view.plan(), filters)),
-                                query.deadline());
+            case Read.View view -> view(view, pruned);
             case Read.Internal internal -> systemTables.rows(internal.table(), query.access(), query.deadline());
         };
     }
@@ -249,7 +238,16 @@ final class Inputs {
                         scan.fields().subList(0, fragment.columns().size()));
     }
 
-    /** A search for NULL matches nothing. */
+    private BatchStream view(Read.View planned, Pruning.Result pruned) {
+Source.View view = planned.view();
+long tableId = view.table().id();
+Views.Read read = new Views.Read(view.table(), view.definition(), view.plan(), snapshot.cut(tableId), snapshot.only(tableId), pruned.filters(), Pruning.rowFilters(view.plan(), pruned.filters()), planned.totals());
+Expr count = planned.limit().count();
+long groups = count == null || !pruned.exact() ? 0 : firstRows(count, planned.limit().offset());
+return groups > 0 ? FirstGroups.open(readers.views(), read, (int) groups, query.deadline()) : readers.views().partials(read, query.deadline());
+}
+
+/** A search for NULL matches nothing. */
     private BatchStream search(Read.Search search, Pruning.Result pruned) {
         Read.Fragment fragment = search.fragment();
         ScanRequest.Fragment summary = fragment == null
@@ -275,17 +273,20 @@ final class Inputs {
     }
 
     private Searches.@Nullable Ranking ranking(Read.Ranking ranking) {
-        long count = rankedHits(ranking.count()) + (ranking.offset() == null ? 0 : rankedHits(ranking.offset()));
-        return count < 1 || count >= MAX_RANKED_HITS
-                ? null
+        long count = firstRows(ranking.count(), ranking.offset()); return count == 0 ? null
                 : new Searches.Ranking(
                         (int) count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
     }
 
-    private long rankedHits(Expr count) {
+    /** What a LIMIT needs, or 0 if that is many or unknown. */
+private long firstRows(Expr count, @Nullable Expr offset) {
+long rows = rowCount(count) + (offset == null ? 0 : rowCount(offset));
+return rows < MAX_FIRST_ROWS ? rows : 0; }
+
+private long rowCount(Expr count) {
         return Constants.evaluate(count, arguments)
                 .flatMap(value -> Constants.asFilterValue(value, ColumnType.BIGINT))
-                .map(value -> Math.clamp((Long) value, 0, MAX_RANKED_HITS))
-                .orElse(MAX_RANKED_HITS);
+                .map(value -> Math.clamp((Long) value, 0, MAX_FIRST_ROWS))
+                .orElse(MAX_FIRST_ROWS);
     }
 }
