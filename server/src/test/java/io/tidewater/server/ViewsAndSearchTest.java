@@ -1,7 +1,5 @@
 package io.tidewater.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views and search through SQL, on whole nodes. */
 class ViewsAndSearchTest {
@@ -72,44 +72,66 @@ class ViewsAndSearchTest {
     }
 
     /** Each group has rows on several nodes, and the view is too large to be read in one go. */
-@ParameterizedTest
-@ValueSource(strings = {"", ", retention = '100 years'"})
-void totalsAndFirstRowsOfAViewReadLessAndStayExact(String options) {
-String table = "wide" + options.length();
-String view = table + "_load";
-cluster.sql(0, "CREATE TABLE %s (ts TIMESTAMP, meter INTEGER, zone TEXT, wh BIGINT) WITH (time = 'ts'%s)".formatted(table, options));
-String definition = """
+    @ParameterizedTest
+    @ValueSource(strings = {"", ", retention = '100 years'"})
+    void totalsAndFirstRowsOfAViewReadLessAndStayExact(String options) {
+        String table = "wide" + options.length();
+        String view = table + "_load";
+        cluster.sql(
+                0,
+                "CREATE TABLE %s (ts TIMESTAMP, meter INTEGER, zone TEXT, wh BIGINT) WITH (time = 'ts'%s)"
+                        .formatted(table, options));
+        String definition = """
         SELECT nullif(meter, 7) AS meter, zone, sum(wh) AS wh, count(*) AS n, max(wh) AS peak, avg(wh) AS mean,
             count(DISTINCT wh %% 2) AS kinds
         FROM %s GROUP BY 1, 2""".formatted(table);
-cluster.sql(0, "CREATE MATERIALIZED VIEW %s AS %s".formatted(view, definition));
-for (int node = 0; node < 3; node++) {
-String rows = "SELECT TIMESTAMP '2027-01-05', i // 2, 'z' || i %% 2, (i + %d) %% 97 FROM range(30000) t(i)".formatted(node);
-await(List.of(cluster.sql(node, "INSERT INTO %s %s".formatted(table, rows)).get("token").asText()), "view:" + view);
-}
-Map<String, Boolean> isTotalled = Map.of(
-"SELECT sum(wh), sum(n), max(peak) FROM %s v", true,
-"SELECT zone, sum(v.wh) AS wh FROM %s v GROUP BY zone HAVING sum(n) > 1 ORDER BY wh", true,
-"SELECT meter %% 3 AS kind, sum(n), min(meter) FROM %s v WHERE meter > 5 GROUP BY kind ORDER BY 1", true,
-"SELECT DISTINCT zone FROM %s v ORDER BY 1", true,
-"SELECT sum(wh) FROM %s v WHERE meter < 0", true,
-"SELECT count(*), sum(wh) FROM %s v", false,
-"SELECT min(peak), max(wh) FROM %s v", false,
-"SELECT sum(kinds) FROM %s v", false,
-"SELECT sum(wh) AS wh FROM %s v WHERE wh > 100", false,
-"SELECT peak, sum(n) FROM %s v GROUP BY peak ORDER BY peak", false);
-isTotalled.forEach((query, expected) -> {
-assertSame(query.formatted(view), query.formatted("(" + definition + ")"));
-assertThat(rows("EXPLAIN " + query.formatted(view)).contains("totalled on each node")).as(query).isEqualTo(expected);
-});
-Map.of("LIMIT 3", 3, "LIMIT 500 OFFSET 20", 500, "WHERE zone = 'z1' LIMIT 9", 9, "WHERE meter > 14997 LIMIT 9", 4).forEach((end, count) -> {
-String first = "FROM %s %s".formatted(view, end);
-assertThat(rows("EXPLAIN " + first)).contains("of its first groups");
-assertThat(rows("SELECT count(*) FROM ((%s) INTERSECT (%s))".formatted(first, definition))).as(first).isEqualTo("[[%d]]".formatted(count));
-});
-}
+        cluster.sql(0, "CREATE MATERIALIZED VIEW %s AS %s".formatted(view, definition));
+        for (int node = 0; node < 3; node++) {
+            String rows = "SELECT TIMESTAMP '2027-01-05', i // 2, 'z' || i %% 2, (i + %d) %% 97 FROM range(30000) t(i)"
+                    .formatted(node);
+            await(
+                    List.of(cluster.sql(node, "INSERT INTO %s %s".formatted(table, rows))
+                            .get("token")
+                            .asText()),
+                    "view:" + view);
+        }
+        Map<String, Boolean> isTotalled = Map.of(
+                "SELECT sum(wh), sum(n), max(peak) FROM %s v", true,
+                "SELECT zone, sum(v.wh) AS wh FROM %s v GROUP BY zone HAVING sum(n) > 1 ORDER BY wh", true,
+                "SELECT meter %% 3 AS kind, sum(n), min(meter) FROM %s v WHERE meter > 5 GROUP BY kind ORDER BY 1",
+                        true,
+                "SELECT DISTINCT zone FROM %s v ORDER BY 1", true,
+                "SELECT sum(wh) FROM %s v WHERE meter < 0", true,
+                "SELECT count(*), sum(wh) FROM %s v", false,
+                "SELECT min(peak), max(wh) FROM %s v", false,
+                "SELECT sum(kinds) FROM %s v", false,
+                "SELECT sum(wh) AS wh FROM %s v WHERE wh > 100", false,
+                "SELECT peak, sum(n) FROM %s v GROUP BY peak ORDER BY peak", false);
+        isTotalled.forEach((query, expected) -> {
+            assertSame(query.formatted(view), query.formatted("(" + definition + ")"));
+            assertThat(rows("EXPLAIN " + query.formatted(view)).contains("totalled on each node"))
+                    .as(query)
+                    .isEqualTo(expected);
+        });
+        Map.of(
+                        "LIMIT 3",
+                        3,
+                        "LIMIT 500 OFFSET 20",
+                        500,
+                        "WHERE zone = 'z1' LIMIT 9",
+                        9,
+                        "WHERE meter > 14997 LIMIT 9",
+                        4)
+                .forEach((end, count) -> {
+                    String first = "FROM %s %s".formatted(view, end);
+                    assertThat(rows("EXPLAIN " + first)).contains("of its first groups");
+                    assertThat(rows("SELECT count(*) FROM ((%s) INTERSECT (%s))".formatted(first, definition)))
+                            .as(first)
+                            .isEqualTo("[[%d]]".formatted(count));
+                });
+    }
 
-@Test
+    @Test
     void noStageSticksOnARecordWithoutRowsOrOnRowsThatItLeavesOut() {
         cluster.sql(0, "CREATE TABLE sparse (id INTEGER, note TEXT) WITH (partitions = 1)");
         cluster.sql(
@@ -137,7 +159,12 @@ assertThat(rows("SELECT count(*) FROM ((%s) INTERSECT (%s))".formatted(first, de
         List.of("durable", "view:recent_load", "view:latest", "index:recent_words")
                 .forEach(stage -> await(tokens, stage));
         String old = "SELECT count(*) FROM recent WHERE ts < (SELECT max(ts) FROM recent) - INTERVAL 22 DAY";
-        eventually(() -> rows(old).equals("[[0]]"));
+        // A query that the new floor overtakes is told to run again.
+        eventually(() -> {
+            InProcessCluster.Answer answer = cluster.post(0, "/v1/sql", Map.of("sql", old));
+            return !answer.text().contains("Retention removed rows")
+                    && answer.ok().get("rows").toString().equals("[[0]]");
+        });
         assertExact("recent", "recent_load");
         assertSame("FROM latest", latest);
         int kept = cluster.sql(0, "SELECT sum(n) FROM latest").at("/rows/0/0").asInt();

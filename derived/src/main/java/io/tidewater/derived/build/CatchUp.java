@@ -1,20 +1,17 @@
 package io.tidewater.derived.build;
 
-import io.tidewater.spi.task.Threads;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.spi.task.Task;
+import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -24,7 +21,7 @@ import java.util.stream.IntStream;
  * no other.
  */
 final class CatchUp implements Task.Step {
-    
+
     private static final long WAIT_FOR_STORE_MILLIS = 500;
     private static final int MAX_UNSAVED_PIECES = 4;
 
@@ -38,8 +35,6 @@ final class CatchUp implements Task.Step {
         /** It is about to plan a read of files. Another node may have saved the pieces that seem to be missing. */
         void beforeReadingFiles();
     }
-
-    
 
     private final DerivationState state;
     private final PieceMaker maker;
@@ -72,7 +67,8 @@ final class CatchUp implements Task.Step {
 
     /** Why there are gaps, or empty if there are none. Any thread may call. */
     String reason() {
-        String failure = failures.reason(); return !failure.isEmpty() || state.gaps().isEmpty() ? failure : "Backfilling" + progress;
+        String failure = failures.reason();
+        return !failure.isEmpty() || state.gaps().isEmpty() ? failure : "Backfilling" + progress;
     }
 
     @Override
@@ -121,7 +117,8 @@ final class CatchUp implements Task.Step {
     }
 
     private PositionRanges dueGaps() {
-        long now = Threads.nowMillis(); return state.gapsToFill().onlyPartitions(partition -> failures.isDue(partition, now));
+        long now = Threads.nowMillis();
+        return state.gapsToFill().onlyPartitions(partition -> failures.isDue(partition, now));
     }
 
     /** It first forgets the backlog of each partition that has moved, or whose gap has changed, since it was surveyed. */
@@ -134,8 +131,10 @@ final class CatchUp implements Task.Step {
     }
 
     private void build(PositionRanges step) throws IOException {
-        if (!failures.isDue(step.partition(0), Threads.nowMillis())) { return; }
-long rows = backlog.only(step).rowCount();
+        if (!failures.isDue(step.partition(0), Threads.nowMillis())) {
+            return;
+        }
+        long rows = backlog.only(step).rowCount();
         try {
             Piece piece = history.build(step);
             long fittingRows = (long) ((double) rows * limits.fullBytes() / piece.sizeBytes());

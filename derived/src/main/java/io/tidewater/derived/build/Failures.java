@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The partitions on whose rows a stage has failed, and when each is tried again. Running out of memory ends the engine's process,
  * and with it other statements, so that is tried less and less often. It reads no clock. Any thread may call.

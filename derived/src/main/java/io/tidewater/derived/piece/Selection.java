@@ -20,8 +20,16 @@ public record Selection(
         List<ColumnFilter> filters,
         List<ColumnFilter> rowFilters,
         Expiry expiry,
-        @Nullable Sought search, @Nullable Rollup totals) {
-public Selection(List<Column> columns, List<ColumnFilter> filters, List<ColumnFilter> rowFilters, Expiry expiry, @Nullable Sought search) { this(columns, filters, rowFilters, expiry, search, null); }
+        @Nullable Sought search,
+        @Nullable Rollup totals) {
+    public Selection(
+            List<Column> columns,
+            List<ColumnFilter> filters,
+            List<ColumnFilter> rowFilters,
+            Expiry expiry,
+            @Nullable Sought search) {
+        this(columns, filters, rowFilters, expiry, search, null);
+    }
 
     /**
      * The rows that match a search. With a rollup or a ranking, the filters are the query's whole condition, and the

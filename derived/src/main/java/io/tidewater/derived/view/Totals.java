@@ -12,6 +12,7 @@ import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.Reduction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Merges a node's partial rows by just the keys that a query needs. They leave with all the view's partial columns, of which
  * the others are null.
@@ -29,7 +30,8 @@ final class Totals implements Finder, Reduction {
     Totals(Rollup totals, List<Column> shown) {
         this.selected = totals.columnsRead();
         this.shown = shown;
-        boolean canMerge = totals.keys().stream().allMatch(key -> Values.isIntegral(key.column().type()))
+        boolean canMerge = totals.keys().stream()
+                        .allMatch(key -> Values.isIntegral(key.column().type()))
                 && totals.measures().stream()
                         .allMatch(measure -> SortedRollup.supports(measure)
                                 && measure.resultType().equals(measure.column().type()));

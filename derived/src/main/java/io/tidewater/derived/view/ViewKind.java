@@ -1,7 +1,7 @@
 package io.tidewater.derived.view;
 
-import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -228,7 +228,8 @@ public final class ViewKind implements PieceKind {
 
     @Override
     public Finder finder(Selection selection) {
-        Rollup totals = selection.totals(); return totals == null ? Finder.ALL : new Totals(totals, layout().shown());
+        Rollup totals = selection.totals();
+        return totals == null ? Finder.ALL : new Totals(totals, layout().shown());
     }
 
     /** The rows are filtered in Java first, so a node that has none of the wanted ones never starts DuckDB. */

@@ -1,6 +1,5 @@
 package io.tidewater.derived.view;
 
-import java.util.function.UnaryOperator;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
@@ -9,6 +8,7 @@ import io.tidewater.sql.plan.ViewPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,13 +71,18 @@ record ViewLayout(
     }
 
     /** The same over the stored columns, given one over the partial columns of the view's own plan. */
-Rollup asStored(Rollup totals) {
-UnaryOperator<Column> same = column -> shown.get(column.fieldId() - Column.FIRST_USER_FIELD_ID);
-return new Rollup(totals.keys().stream().map(key -> new Rollup.Key(same.apply(key.column()), 1)).toList(),
-totals.measures().stream().map(measure -> new Rollup.Measure(measure.function(), same.apply(measure.column()))).toList());
-}
+    Rollup asStored(Rollup totals) {
+        UnaryOperator<Column> same = column -> shown.get(column.fieldId() - Column.FIRST_USER_FIELD_ID);
+        return new Rollup(
+                totals.keys().stream()
+                        .map(key -> new Rollup.Key(same.apply(key.column()), 1))
+                        .toList(),
+                totals.measures().stream()
+                        .map(measure -> new Rollup.Measure(measure.function(), same.apply(measure.column())))
+                        .toList());
+    }
 
-/** The key whose values rise through a piece, if blocks have bounds for it. */
+    /** The key whose values rise through a piece, if blocks have bounds for it. */
     @Nullable
     Column leadingKey() {
         if (timeKey != null) {

@@ -61,7 +61,13 @@ public final class ViewReads implements Views {
         Expiry expiry =
                 Expiry.of(key == null ? null : key.column(), cut.floors().highest());
         Rollup totals = read.totals() == null ? null : layout.asStored(read.totals());
-Selection selection = new Selection(totals == null ? layout.shown() : totals.columnsRead(), read.keyFilters(), read.rowFilters(), expiry, null, totals);
+        Selection selection = new Selection(
+                totals == null ? layout.shown() : totals.columnsRead(),
+                read.keyFilters(),
+                read.rowFilters(),
+                expiry,
+                null,
+                totals);
         return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
     }
 

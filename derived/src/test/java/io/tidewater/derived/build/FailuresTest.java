@@ -1,11 +1,12 @@
 package io.tidewater.derived.build;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FailuresTest {
     private static final TidewaterException BAD_CAST = new TidewaterException(ErrorCode.INVALID_SQL, "bad\nSELECT");

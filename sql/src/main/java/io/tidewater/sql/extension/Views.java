@@ -30,9 +30,19 @@ public interface Views {
             Cut cut,
             @Nullable PositionRanges only,
             List<ColumnFilter> keyFilters,
-            List<ColumnFilter> rowFilters, @Nullable Rollup totals) {
-public Read(TableDefinition table, ViewDefinition view, ViewPlan plan, Cut cut, @Nullable PositionRanges only, List<ColumnFilter> keyFilters, List<ColumnFilter> rowFilters) {
-this(table, view, plan, cut, only, keyFilters, rowFilters, null); } }
+            List<ColumnFilter> rowFilters,
+            @Nullable Rollup totals) {
+        public Read(
+                TableDefinition table,
+                ViewDefinition view,
+                ViewPlan plan,
+                Cut cut,
+                @Nullable PositionRanges only,
+                List<ColumnFilter> keyFilters,
+                List<ColumnFilter> rowFilters) {
+            this(table, view, plan, cut, only, keyFilters, rowFilters, null);
+        }
+    }
 
     /** Partial rows, as {@link ViewPlan#partialColumns} in order, that count each row within the cut exactly once. */
     BatchStream partials(Read read, Deadline deadline);

@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import java.util.Optional;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
@@ -16,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -113,22 +113,28 @@ final class Aggregation {
                 .indexOf(((Select) finish.body()).items().get(column).value());
     }
 
-    int groupKeyCount() { return groupBy.keys().size(); }
+    int groupKeyCount() {
+        return groupBy.keys().size();
+    }
 
-/** Whether each group gives exactly one row of the result. */
-boolean showsEachGroupOnce() {
-Select select = (Select) finish.body();
-return select.where() == null && select.qualify() == null && select.distinctOn() == null
-&& select.items().stream().allMatch(item -> Functions.isPerRow(item.value()));
-}
+    /** Whether each group gives exactly one row of the result. */
+    boolean showsEachGroupOnce() {
+        Select select = (Select) finish.body();
+        return select.where() == null
+                && select.qualify() == null
+                && select.distinctOn() == null
+                && select.items().stream().allMatch(item -> Functions.isPerRow(item.value()));
+    }
 
-/** How the state that a result column shows unchanged is merged, over {@link Partials#column}s. */
-Optional<Expr> mergeOfColumn(int column) {
-return ((Select) finish.body()).items().get(column).value() instanceof Expr.Cast cast && overMerged.containsValue(cast)
-? partials.mergeOf(cast.value()) : Optional.empty();
-}
+    /** How the state that a result column shows unchanged is merged, over {@link Partials#column}s. */
+    Optional<Expr> mergeOfColumn(int column) {
+        return ((Select) finish.body()).items().get(column).value() instanceof Expr.Cast cast
+                        && overMerged.containsValue(cast)
+                ? partials.mergeOf(cast.value())
+                : Optional.empty();
+    }
 
-/** From partial rows to the block's result. */
+    /** From partial rows to the block's result. */
     Query finish(String input) {
         Relation merged =
                 new Relation.Derived(partials.merge(input, groupBy, rules.extras()), Relation.Alias.of(Partials.ALIAS));

@@ -78,10 +78,10 @@ final class BlockPlanner {
         if (select.from() instanceof Relation.Table table && indexed(table) != null) {
             return pushRollupIntoSearch(table);
         }
-if (select.from() instanceof Relation.Table table && scope.source(table) instanceof Source.View view) {
-Rollup totals = ViewTotals.of(block, select, table, filters.of(table), view.plan());
-return block.withBody(select.withFrom(readView(table, view, totals, Query.Limit.NONE)));
-}
+        if (select.from() instanceof Relation.Table table && scope.source(table) instanceof Source.View view) {
+            Rollup totals = ViewTotals.of(block, select, table, filters.of(table), view.plan());
+            return block.withBody(select.withFrom(readView(table, view, totals, Query.Limit.NONE)));
+        }
         Relation.Table driver = driver();
         Source.Table source = table(driver);
         List<Condition> conditions = conditions(driver, source);
@@ -184,10 +184,13 @@ return block.withBody(select.withFrom(readView(table, view, totals, Query.Limit.
                                 Expr.Literal.of(ALL_ROWS)),
                         "BIGINT");
         NotPushable.unless(Conditions.isConstant(wanted));
-if (scope.source(table) instanceof Source.View view) {
-NotPushable.unless(keys.isEmpty() && view.plan().showsEachGroupOnce() && view.plan().hasExactKeys() && conditions(table, view).size() == filters.of(table).size());
-return block.withBody(select.withFrom(readView(table, view, null, limit)));
-}
+        if (scope.source(table) instanceof Source.View view) {
+            NotPushable.unless(keys.isEmpty()
+                    && view.plan().showsEachGroupOnce()
+                    && view.plan().hasExactKeys()
+                    && conditions(table, view).size() == filters.of(table).size());
+            return block.withBody(select.withFrom(readView(table, view, null, limit)));
+        }
         IndexedTable indexed = indexed(table);
         if (indexed != null) {
             NotPushable.unless(!keys.isEmpty() && indexed.isAllConditions());
@@ -240,15 +243,16 @@ return block.withBody(select.withFrom(readView(table, view, null, limit)));
     }
 
     private Relation readView(Relation.Table table, Source.View view, @Nullable Rollup totals, Query.Limit limit) {
-Query rows = view.plan().finish(add(new Read.View(input(table), view, conditions(table, view), totals, limit)));
-return filtered(new Relation.Derived(rows, table.alias()), table, filters.of(table));
-}
+        Query rows = view.plan().finish(add(new Read.View(input(table), view, conditions(table, view), totals, limit)));
+        return filtered(new Relation.Derived(rows, table.alias()), table, filters.of(table));
+    }
 
-private List<Condition> conditions(Relation.Table table, Source.View view) {
-return Conditions.find(filters.of(table), name -> view.plan().keyShownAs(name.path().getLast()));
-}
+    private List<Condition> conditions(Relation.Table table, Source.View view) {
+        return Conditions.find(
+                filters.of(table), name -> view.plan().keyShownAs(name.path().getLast()));
+    }
 
-private Relation readTable(Relation.Table table, Source.Table source) {
+    private Relation readTable(Relation.Table table, Source.Table source) {
         IndexedTable indexed = indexed(table);
         if (indexed != null) {
             return filtered(search(table, indexed, null, null), table, indexed.rest());

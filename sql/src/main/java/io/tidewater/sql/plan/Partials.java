@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import java.util.Optional;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -125,11 +125,14 @@ final class Partials {
     }
 
     /** Empty if the expression is not just a state. */
-Optional<Expr> mergeOf(Expr state) {
-return states.stream().filter(slot -> column(slot.name()).equals(state)).findFirst().map(Slot::merge);
-}
+    Optional<Expr> mergeOf(Expr state) {
+        return states.stream()
+                .filter(slot -> column(slot.name()).equals(state))
+                .findFirst()
+                .map(Slot::merge);
+    }
 
-/** What each key and then each state is computed as. */
+    /** What each key and then each state is computed as. */
     List<Expr> overRows() {
         return slots().stream().map(Slot::overRows).toList();
     }

@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.sql.tree.Query;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -9,6 +8,7 @@ import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.Conditions.Condition;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +102,12 @@ public sealed interface Read {
      * @param totals see {@link ViewTotals}
      * @param limit if it has a count, any groups will do that are enough for it
      */
-    record View(String input, Source.View view, List<Condition> conditions, @Nullable Rollup totals, Query.Limit limit) implements Read {
+    record View(
+            String input,
+            Source.View view,
+            List<Condition> conditions,
+            @Nullable Rollup totals,
+            Query.Limit limit) implements Read {
         @Override
         public List<ResultColumn> columns() {
             return Results.columnsOf(view.plan().partialColumns());

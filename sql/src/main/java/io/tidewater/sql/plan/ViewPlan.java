@@ -1,10 +1,10 @@
 package io.tidewater.sql.plan;
 
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
@@ -50,9 +50,11 @@ public final class ViewPlan {
     }
 
     /** How many of the keys are those of its GROUP BY. */
-public int groupKeyCount() { return aggregation.groupKeyCount(); }
+    public int groupKeyCount() {
+        return aggregation.groupKeyCount();
+    }
 
-/** The view's own columns. */
+    /** The view's own columns. */
     public List<ResultColumn> columns() {
         return aggregation.columns();
     }
@@ -116,21 +118,32 @@ public int groupKeyCount() { return aggregation.groupKeyCount(); }
     }
 
     /** How the state that the view's column of this name shows unchanged is merged, if that is plain. */
-Optional<Rollup.Measure> mergeShownAs(String name) {
-int index = columns().stream().map(ResultColumn::name).toList().indexOf(name);
-return aggregation.mergeOfColumn(index).flatMap(merge -> Rollups.merge(merge,
-state -> partialColumns.stream().filter(column -> Partials.column(column.name()).equals(state)).findFirst()));
-}
+    Optional<Rollup.Measure> mergeShownAs(String name) {
+        int index = columns().stream().map(ResultColumn::name).toList().indexOf(name);
+        return aggregation
+                .mergeOfColumn(index)
+                .flatMap(merge -> Rollups.merge(
+                        merge,
+                        state -> partialColumns.stream()
+                                .filter(column -> Partials.column(column.name()).equals(state))
+                                .findFirst()));
+    }
 
-boolean showsEachGroupOnce() { return aggregation.showsEachGroupOnce(); }
+    boolean showsEachGroupOnce() {
+        return aggregation.showsEachGroupOnce();
+    }
 
-/** Whether it has keys, and two rows are of one group just if their values are equal in Java. */
-boolean hasExactKeys() {
-return groupKeyCount() > 0 && partialColumns.stream().limit(groupKeyCount()).map(key -> key.type().kind())
-.noneMatch(List.of(ColumnType.Kind.REAL, ColumnType.Kind.DOUBLE, ColumnType.Kind.BLOB)::contains);
-}
+    /** Whether it has keys, and two rows are of one group just if their values are equal in Java. */
+    boolean hasExactKeys() {
+        return groupKeyCount() > 0
+                && partialColumns.stream()
+                        .limit(groupKeyCount())
+                        .map(key -> key.type().kind())
+                        .noneMatch(
+                                List.of(ColumnType.Kind.REAL, ColumnType.Kind.DOUBLE, ColumnType.Kind.BLOB)::contains);
+    }
 
-private Optional<Column> column(Expr.Name name) {
+    private Optional<Column> column(Expr.Name name) {
         return tableColumns.stream()
                 .filter(column -> column.name().equals(name.path().getLast()))
                 .findFirst();

@@ -1,6 +1,5 @@
 package io.tidewater.sql.plan;
 
-import java.util.ArrayList;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -10,12 +9,14 @@ import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+
 /**
  * Recognizes a block that only adds up a view's sums and counts, or takes the extremes of its extremes. Its answer is the same
  * if groups that differ only in keys which it never mentions are merged first, on the nodes.
@@ -47,12 +48,13 @@ final class ViewTotals {
     static Rollup of(Query block, Select select, Relation.Table table, List<Expr> filters, ViewPlan view) {
         NotPushable.unless(view.showsEachGroupOnce() && table.alias().columns().isEmpty());
         ViewTotals totals = new ViewTotals(view, table.alias().name(), select.items());
-        List<Expr> later = new ArrayList<>(block.orderBy().stream().map(Order::value).toList());
-Stream.ofNullable(select.having()).forEach(later::add);
-List<Expr> earlier = new ArrayList<>(block.expressions());
-later.forEach(earlier::remove);
-earlier.addAll(filters);
-earlier.forEach(expr -> totals.add(expr, false));
+        List<Expr> later =
+                new ArrayList<>(block.orderBy().stream().map(Order::value).toList());
+        Stream.ofNullable(select.having()).forEach(later::add);
+        List<Expr> earlier = new ArrayList<>(block.expressions());
+        later.forEach(earlier::remove);
+        earlier.addAll(filters);
+        earlier.forEach(expr -> totals.add(expr, false));
         later.forEach(expr -> totals.add(expr, true));
         NotPushable.unless(
                 totals.keys.size() < view.groupKeyCount() && totals.keys.size() + totals.measures.size() > 0);
@@ -93,7 +95,8 @@ earlier.forEach(expr -> totals.add(expr, false));
 
     private Optional<String> columnOf(Expr.Name name) {
         List<String> path = name.path();
-        NotPushable.unless(path.size() == 1 || (path.size() == 2 && path.getFirst().equalsIgnoreCase(alias)));
+        NotPushable.unless(
+                path.size() == 1 || (path.size() == 2 && path.getFirst().equalsIgnoreCase(alias)));
         return view.columns().stream()
                 .map(ResultColumn::name)
                 .filter(path.getLast()::equalsIgnoreCase)

@@ -99,7 +99,10 @@ final class Explanation {
                 "search of %s in index %s%s"
                         .formatted(search.table().name(), search.index().name(), work(search));
             case Read.View view ->
-                "partial rows of view " + view.view().definition().name() + (view.totals() != null ? ", totalled on each node" : view.limit().count() != null ? ", of its first groups" : "");
+                "partial rows of view " + view.view().definition().name()
+                        + (view.totals() != null
+                                ? ", totalled on each node"
+                                : view.limit().count() != null ? ", of its first groups" : "");
             case Read.Internal internal -> "system." + internal.table().name();
         };
     }

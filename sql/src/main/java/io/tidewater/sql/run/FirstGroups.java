@@ -1,26 +1,27 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.columns.vector.Columns;
-import io.tidewater.core.schema.Column;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import io.tidewater.columns.filter.RowFilter;
+import io.tidewater.columns.vector.Columns;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.ResumedStream;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.sql.extension.Views;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The partial rows of just a few of a view's groups, for a LIMIT without an order. A group may have rows in any piece, so it
  * takes the keys that come first, and then reads the view again for those alone.
@@ -60,8 +61,9 @@ final class FirstGroups implements BatchStream {
                     first.add(batch);
                 }
                 int[] kept = IntStream.range(0, batch.rowCount()).toArray();
-                Columns.Loader<RuntimeException> inOrder = (fieldId, into) -> into.add(batch.column(fieldId - Column.FIRST_USER_FIELD_ID), 0, batch.rowCount());
-int keptCount = wanted.narrow(Columns.of(inOrder, new Values(false)), kept, kept.length);
+                Columns.Loader<RuntimeException> inOrder = (fieldId, into) ->
+                        into.add(batch.column(fieldId - Column.FIRST_USER_FIELD_ID), 0, batch.rowCount());
+                int keptCount = wanted.narrow(Columns.of(inOrder, new Values(false)), kept, kept.length);
                 for (int at = 0; at < keptCount && groups.size() < count; at++) {
                     groups.add(keysOf(read, batch, kept[at]));
                 }
@@ -75,11 +77,18 @@ int keptCount = wanted.narrow(Columns.of(inOrder, new Values(false)), kept, kept
         for (int key = 0; key < read.plan().groupKeyCount(); key++) {
             int index = key;
             int fieldId = read.plan().partialColumns().get(key).fieldId();
-            List<Object> values = groups.stream().flatMap(group -> Stream.ofNullable(group.get(index)))
-.filter(value -> value instanceof Long || value instanceof String).toList();
-if (!values.isEmpty() && values.size() == groups.size()) {
-Object least = values.stream().filter(Long.class::isInstance).min(Comparator.comparing(Long.class::cast)).orElse(null);
-filters.add(new ColumnFilter(fieldId, least, null, values.stream().distinct().toList())); }
+            List<Object> values = groups.stream()
+                    .flatMap(group -> Stream.ofNullable(group.get(index)))
+                    .filter(value -> value instanceof Long || value instanceof String)
+                    .toList();
+            if (!values.isEmpty() && values.size() == groups.size()) {
+                Object least = values.stream()
+                        .filter(Long.class::isInstance)
+                        .min(Comparator.comparing(Long.class::cast))
+                        .orElse(null);
+                filters.add(new ColumnFilter(
+                        fieldId, least, null, values.stream().distinct().toList()));
+            }
         }
         return new Views.Read(
                 read.table(),

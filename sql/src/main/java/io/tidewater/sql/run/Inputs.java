@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.sql.plan.Source;
 import io.tidewater.columns.filter.Top;
 import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
@@ -21,6 +20,7 @@ import io.tidewater.sql.plan.Conditions;
 import io.tidewater.sql.plan.Constants;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.tree.Expr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -239,15 +239,27 @@ final class Inputs {
     }
 
     private BatchStream view(Read.View planned, Pruning.Result pruned) {
-Source.View view = planned.view();
-long tableId = view.table().id();
-Views.Read read = new Views.Read(view.table(), view.definition(), view.plan(), snapshot.cut(tableId), snapshot.only(tableId), pruned.filters(), Pruning.rowFilters(view.plan(), pruned.filters()), planned.totals());
-Expr count = planned.limit().count();
-long groups = count == null || !pruned.exact() ? 0 : firstRows(count, planned.limit().offset());
-return groups > 0 ? FirstGroups.open(readers.views(), read, (int) groups, query.deadline()) : readers.views().partials(read, query.deadline());
-}
+        Source.View view = planned.view();
+        long tableId = view.table().id();
+        Views.Read read = new Views.Read(
+                view.table(),
+                view.definition(),
+                view.plan(),
+                snapshot.cut(tableId),
+                snapshot.only(tableId),
+                pruned.filters(),
+                Pruning.rowFilters(view.plan(), pruned.filters()),
+                planned.totals());
+        Expr count = planned.limit().count();
+        long groups = count == null || !pruned.exact()
+                ? 0
+                : firstRows(count, planned.limit().offset());
+        return groups > 0
+                ? FirstGroups.open(readers.views(), read, (int) groups, query.deadline())
+                : readers.views().partials(read, query.deadline());
+    }
 
-/** A search for NULL matches nothing. */
+    /** A search for NULL matches nothing. */
     private BatchStream search(Read.Search search, Pruning.Result pruned) {
         Read.Fragment fragment = search.fragment();
         ScanRequest.Fragment summary = fragment == null
@@ -273,17 +285,20 @@ return groups > 0 ? FirstGroups.open(readers.views(), read, (int) groups, query.
     }
 
     private Searches.@Nullable Ranking ranking(Read.Ranking ranking) {
-        long count = firstRows(ranking.count(), ranking.offset()); return count == 0 ? null
+        long count = firstRows(ranking.count(), ranking.offset());
+        return count == 0
+                ? null
                 : new Searches.Ranking(
                         (int) count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
     }
 
     /** What a LIMIT needs, or 0 if that is many or unknown. */
-private long firstRows(Expr count, @Nullable Expr offset) {
-long rows = rowCount(count) + (offset == null ? 0 : rowCount(offset));
-return rows < MAX_FIRST_ROWS ? rows : 0; }
+    private long firstRows(Expr count, @Nullable Expr offset) {
+        long rows = rowCount(count) + (offset == null ? 0 : rowCount(offset));
+        return rows < MAX_FIRST_ROWS ? rows : 0;
+    }
 
-private long rowCount(Expr count) {
+    private long rowCount(Expr count) {
         return Constants.evaluate(count, arguments)
                 .flatMap(value -> Constants.asFilterValue(value, ColumnType.BIGINT))
                 .map(value -> Math.clamp((Long) value, 0, MAX_FIRST_ROWS))
