@@ -41,13 +41,19 @@ final class Links {
     <Q, R> CompletableFuture<R> call(String address, Method<Q, R> method, Q request, long timeoutMillis) {
         Connection connection = connect(address);
         if (connection == null) {
-            return CompletableFuture.failedFuture(Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach " + address)
-                    .withOutcome(Outcome.NOT_WRITTEN)
-                    .toException());
+            return CompletableFuture.failedFuture(unreachable(address).toException());
         }
-        return connection
-                .call(method, request, timeoutMillis)
-                .whenComplete((_, failure) -> report(address, connection, failure));
+        // A dependent future would wrap each failure with a stack trace, and a node's death fails thousands at once.
+        CompletableFuture<R> reported = new CompletableFuture<>();
+        connection.call(method, request, timeoutMillis).handle((answer, failure) -> {
+            report(address, connection, failure);
+            return failure == null ? reported.complete(answer) : reported.completeExceptionally(failure);
+        });
+        return reported;
+    }
+
+    static Problem unreachable(String address) {
+        return Problem.of(ErrorCode.UNAVAILABLE, "Cannot reach " + address).withOutcome(Outcome.NOT_WRITTEN);
     }
 
     /** Null while the node is known to be unreachable and it is not this caller's turn to try it again. */

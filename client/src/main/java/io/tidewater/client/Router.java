@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 /** Knows the leaders of one table for all its producers, and asks for them once however many are in doubt. */
 final class Router {
     private static final long REFRESH_GAP_MILLIS = 40;
+
+    /** It goes on asking this long after a producer's doubt, so that producers need not retry to hear of a new leader. */
+    private static final long DOUBT_NANOS = MILLISECONDS.toNanos(320);
+
     private static final Duration REFRESH_LIMIT = Duration.ofSeconds(2);
 
     /** Hears that its partition's leader has changed. It must not block. */
@@ -28,6 +32,7 @@ final class Router {
     private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean refreshing = new AtomicBoolean();
     private volatile TableRoute route;
+    private volatile long doubtedNanos;
 
     Router(TableRoute route, Nodes nodes, NodeHealth health) {
         this.route = route;
@@ -56,14 +61,25 @@ final class Router {
     }
 
     void refresh() {
-        if (!refreshing.compareAndSet(false, true)) {
-            return;
+        doubtedNanos = System.nanoTime();
+        if (refreshing.compareAndSet(false, true)) {
+            ask();
         }
+    }
+
+    private void askOn() {
+        refreshing.set(false);
+        if (System.nanoTime() - doubtedNanos < DOUBT_NANOS && refreshing.compareAndSet(false, true)) {
+            ask();
+        }
+    }
+
+    private void ask() {
         TableRoute.Request request = new TableRoute.Request(route.name(), route.tableId(), route.version());
         // The node that is asked may be the frozen one, so the next question does not wait for its answer.
         nodes.call(ClientProtocol.ROUTE, _ -> request, Nodes.Retry.IMPATIENTLY, REFRESH_LIMIT)
                 .thenAccept(answer -> update(answer.value()));
-        nodes.loop().schedule(() -> refreshing.set(false), REFRESH_GAP_MILLIS, MILLISECONDS);
+        nodes.loop().schedule(this::askOn, REFRESH_GAP_MILLIS, MILLISECONDS);
     }
 
     synchronized void update(TableRoute latest) {

@@ -29,6 +29,9 @@ final class Sender implements Router.Follower {
     /** Long, since a replaced leader is found by asking, and repeating a write only adds to a slow leader's load. */
     private static final int ATTEMPT_MILLIS = 10_000;
 
+    /** The router names a dead leader's successor as soon as there is one, so this is only for a leader that comes back. */
+    private static final int UNREACHABLE_MILLIS = 250;
+
     private final Table table;
     private final ProducerOptions options;
     private final int partition;
@@ -102,13 +105,14 @@ final class Sender implements Router.Follower {
                 return;
             }
             leader = latest;
+            // In this order, the calls that fail with the old connection belong to an earlier round and start no retry.
+            window.onLeaderChanged(System.nanoTime());
             if (options.ownConnection()) {
                 links.disconnect();
             }
             if (latest != null) {
                 links.connect(latest);
             }
-            window.onLeaderChanged(System.nanoTime());
             advance();
         });
     }
@@ -203,13 +207,18 @@ final class Sender implements Router.Follower {
                     .withOutcome(Outcome.NOT_WRITTEN));
             return;
         }
-        links.call(leader, method, request, ATTEMPT_MILLIS + Nodes.GRACE_MILLIS).whenComplete((answer, failure) -> {
+        if (links.connect(leader) == null) {
+            onFailure.accept(Links.unreachable(leader).withRetryAfterMillis(UNREACHABLE_MILLIS));
+            return;
+        }
+        links.call(leader, method, request, ATTEMPT_MILLIS + Nodes.GRACE_MILLIS).handle((answer, failure) -> {
             if (failure == null) {
                 onAnswer.accept(answer);
             } else {
                 onFailure.accept(TidewaterException.from(failure).problem());
             }
             advance();
+            return null;
         });
     }
 

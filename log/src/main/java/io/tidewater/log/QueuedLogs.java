@@ -77,6 +77,11 @@ final class QueuedLogs implements PartitionLogs {
     }
 
     @Override
+    public boolean serves(long tableId, int partition) {
+        return node.reader().isLed(tableId, partition);
+    }
+
+    @Override
     public CompletableFuture<WriteStatus> status(StatusRequest request) {
         return ask(request, node::status);
     }

@@ -91,6 +91,11 @@ final class Freezer implements Interposer {
             }
 
             @Override
+            public boolean serves(long tableId, int partition) {
+                return real.serves(tableId, partition);
+            }
+
+            @Override
             public CompletableFuture<WriteStatus> status(StatusRequest request) {
                 return real.status(request);
             }

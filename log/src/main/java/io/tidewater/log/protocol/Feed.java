@@ -50,6 +50,12 @@ final class Feed {
         return step == Step.RESUME || step == Step.STREAM;
     }
 
+    /** Whether a quorum already has what it would send next. A follower that was only just probed gets one turn regardless. */
+    boolean isCatchingUp() {
+        return isFollowed()
+                && (sent < replica.baseNumber() || (step == Step.STREAM && sent < replica.committedNumber()));
+    }
+
     long leaseUntilMillis() {
         return isFollowed() ? link.leaseUntilMillis() : earlierLeaseUntilMillis;
     }

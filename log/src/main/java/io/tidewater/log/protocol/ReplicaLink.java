@@ -25,6 +25,8 @@ final class ReplicaLink {
     private final String nodeId;
     private final Set<Feed> feeds = new LinkedHashSet<>();
     private final Deque<Feed> ready = new ArrayDeque<>();
+    private final Deque<Feed> catchingUp = new ArrayDeque<>();
+    private final CatchUpWindow catchUp;
     private final Set<Feed> parked = new LinkedHashSet<>();
 
     private boolean inUse;
@@ -49,6 +51,8 @@ final class ReplicaLink {
     ReplicaLink(Local local, String nodeId) {
         this.local = local;
         this.nodeId = nodeId;
+        long messageBytes = local.limits().messageBytes();
+        this.catchUp = new CatchUpWindow(2 * messageBytes, WINDOW_MESSAGES * messageBytes);
     }
 
     String nodeId() {
@@ -142,7 +146,7 @@ final class ReplicaLink {
 
     void ping() {
         pingedMillis = local.now();
-        boolean behind = session != 0 && !ready.isEmpty() && pingedMillis - allSentMillis > BEHIND_MILLIS;
+        boolean behind = session != 0 && !hasSentAll() && pingedMillis - allSentMillis > BEHIND_MILLIS;
         local.send(
                 nodeId,
                 new Message.Ping(pingedMillis, session, behind, local.shares().own()));
@@ -178,28 +182,52 @@ final class ReplicaLink {
         }
         acknowledged = ack.through();
         progressMillis = local.now();
+        catchUp.acknowledged(acknowledged, progressMillis);
         fill = ack.fill();
         return true;
     }
 
-    /** Sends what the window allows. Feeds take turns, so one that is catching up does not hold back the others. */
+    /** Sends what the windows allow. Feeds take turns, and those that are catching up come last. */
     void pump() {
         int messageBytes = local.limits().messageBytes();
-        while (session != 0 && !ready.isEmpty() && sent - acknowledged < WINDOW_MESSAGES * messageBytes) {
+        while (session != 0 && sent - acknowledged < WINDOW_MESSAGES * messageBytes && hasSendable()) {
             List<Item> items = new ArrayList<>();
             int bytes = 0;
             while (!ready.isEmpty() && bytes < messageBytes) {
                 Feed feed = ready.removeFirst();
-                feed.queued = false;
-                bytes += feed.fill(items, messageBytes - bytes);
+                if (feed.isCatchingUp()) {
+                    catchingUp.addLast(feed);
+                } else {
+                    bytes += fill(feed, items, messageBytes - bytes);
+                }
+            }
+            int urgentBytes = bytes;
+            while (!catchingUp.isEmpty() && bytes < messageBytes && catchUp.hasRoom()) {
+                bytes += fill(catchingUp.removeFirst(), items, messageBytes - bytes);
             }
             if (!items.isEmpty()) {
                 push(items, bytes);
             }
+            if (bytes > urgentBytes) {
+                catchUp.sent(sent, bytes - urgentBytes, local.now());
+            }
         }
-        if (ready.isEmpty()) {
+        if (hasSentAll()) {
             allSentMillis = local.now();
         }
+    }
+
+    private boolean hasSendable() {
+        return !ready.isEmpty() || (!catchingUp.isEmpty() && catchUp.hasRoom());
+    }
+
+    private boolean hasSentAll() {
+        return ready.isEmpty() && catchingUp.isEmpty();
+    }
+
+    private static int fill(Feed feed, List<Item> items, int roomBytes) {
+        feed.queued = false;
+        return feed.fill(items, roomBytes);
     }
 
     private void push(List<Item> items, int bytes) {
@@ -213,6 +241,9 @@ final class ReplicaLink {
 
     private void switchSession(long next) {
         feeds.forEach(Feed::restart);
+        ready.addAll(catchingUp);
+        catchingUp.clear();
+        catchUp.restart();
         session = next;
         opened = false;
         acknowledged = ++sent;

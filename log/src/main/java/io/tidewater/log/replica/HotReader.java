@@ -89,6 +89,13 @@ public final class HotReader {
         return positions;
     }
 
+    /** See {@link io.tidewater.spi.log.PartitionLogs#serves}. */
+    public boolean isLed(long tableId, int partition) {
+        AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
+        Replica replica = partition >= 0 && partition < replicas.length() ? replicas.get(partition) : null;
+        return replica != null && replica.isLed();
+    }
+
     /** See {@link io.tidewater.spi.log.SealSource#backlogBytes}. */
     public long sealableBytes(long tableId) {
         long[] bytes = {0};

@@ -40,6 +40,28 @@ class RecoveryTest {
     }
 
     @Test
+    void aFollowerThatCatchesUpOnOnePartitionStillServesAnother() {
+        Scene scene = new Scene(4, Position.ROLLOVER_INDEX, 8 << 10);
+        scene.lake.seals = _ -> false;
+        scene.controller.failsOver = false;
+        scene.world.network.cut(scene.node(0), scene.node(1));
+        IntStream.range(0, 80).forEach(_ -> scene.write(0, 1_000, Level.REPLICATED));
+        scene.world.network.bytesPerMilli = 500;
+        scene.world.network.heal();
+        scene.node(2).pause(5_000);
+        scene.scheduler.runFor(400);
+
+        long start = scene.scheduler.now();
+        assertThat(scene.write(3, 1, Level.REPLICATED).problem()).isNull();
+        assertThat(scene.scheduler.now() - start).isLessThan(200);
+        scene.until(() -> scene.node(1).log().load().backlogBytes()
+                >= scene.node(0).log().load().backlogBytes());
+        assertThat(scene.scheduler.now() - start)
+                .as("the backlog passes at the speed of the line")
+                .isBetween(700L, 1_300L);
+    }
+
+    @Test
     void aPauseOfEveryNodeDeposesNobody() {
         Scene scene = new Scene(3);
         scene.world.nodes.forEach(node -> node.pause(5_000));

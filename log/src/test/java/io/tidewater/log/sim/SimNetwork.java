@@ -17,6 +17,9 @@ public final class SimNetwork {
     /** The share of messages that are lost, and also of those that come late, and of those that come twice. */
     public double faultRate;
 
+    /** What each line carries. */
+    long bytesPerMilli = Long.MAX_VALUE;
+
     private final Scheduler scheduler;
     private final Set<List<SimNode>> cuts = new HashSet<>();
     private final Map<List<SimNode>, Long> lastArrival = new HashMap<>();
@@ -65,6 +68,11 @@ public final class SimNetwork {
             scheduler.after(scheduler.between(1, scheduler.oneOf(List.of(10, 200, 3_000))), deliver);
         }
         if (!late) {
+            if (frame.readableBytes() >= bytesPerMilli) {
+                long sendingMillis = frame.readableBytes() / bytesPerMilli;
+                lastArrival.compute(
+                        line, (_, last) -> Math.max(scheduler.now(), last == null ? 0 : last) + sendingMillis);
+            }
             long arrival = lastArrival.merge(line, scheduler.now() + scheduler.between(0, 2), Math::max);
             scheduler.after(arrival - scheduler.now(), deliver);
         }

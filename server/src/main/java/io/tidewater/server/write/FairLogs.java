@@ -79,14 +79,20 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     @Override
     public CompletableFuture<WriteAck> append(WriteRequest request) {
         long nowNanos = System.nanoTime();
+        boolean counted;
         synchronized (this) {
             window.advance(nowNanos);
             if (passing || queue.waitingBytes() > 0 || !window.hasRoom()) {
                 return enqueue(request, nowNanos);
             }
-            window.opened(costBytes(request));
+            counted = open(request);
         }
-        return pass(request, nowNanos);
+        return pass(request, counted, nowNanos);
+    }
+
+    @Override
+    public boolean serves(long tableId, int partition) {
+        return logs.serves(tableId, partition);
     }
 
     @Override
@@ -146,9 +152,21 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         return waiting.answer();
     }
 
-    private CompletableFuture<WriteAck> pass(WriteRequest request, long nowNanos) {
+    /** A write that waits for a recovery says nothing about the load, and must not keep out those of other partitions. */
+    private boolean open(WriteRequest request) {
+        boolean counted = logs.serves(request.tableId(), request.partition());
+        if (counted) {
+            window.opened(costBytes(request));
+        }
+        return counted;
+    }
+
+    private CompletableFuture<WriteAck> pass(WriteRequest request, boolean counted, long nowNanos) {
         int bytes = costBytes(request);
         CompletableFuture<WriteAck> answer = logs.append(request);
+        if (!counted) {
+            return answer;
+        }
         answer.whenComplete((ack, _) -> {
             long tookNanos = System.nanoTime() - nowNanos;
             synchronized (this) {
@@ -174,6 +192,7 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         while (true) {
             long nowNanos = System.nanoTime();
             Waiting next;
+            boolean counted;
             synchronized (this) {
                 window.advance(nowNanos);
                 next = window.hasRoomForQuiet() ? queue.poll(!window.hasRoom()) : null;
@@ -181,11 +200,11 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
                     passing = false;
                     return;
                 }
-                window.opened(costBytes(next.request()));
+                counted = open(next.request());
                 lastWaitMillis = Math.max(next.waitedMillis(nowNanos), lastWaitMillis - lastWaitMillis / 8);
             }
             WriteRequest request = next.request();
-            pass(request.within(Math.max(1, request.timeoutMillis() - next.waitedMillis(nowNanos))), nowNanos)
+            pass(request.within(Math.max(1, request.timeoutMillis() - next.waitedMillis(nowNanos))), counted, nowNanos)
                     .whenComplete((ack, failure) -> {
                         if (failure == null) {
                             next.answer().complete(ack);

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class FairLogsTest implements PartitionLogs {
     private static final int FLOOD_BYTES = 100_000;
+    private static final int RECOVERING = 1;
 
     private record Passed(WriteRequest request, CompletableFuture<WriteAck> answer) {
         void acknowledge() {
@@ -78,6 +79,14 @@ class FairLogsTest implements PartitionLogs {
     }
 
     @Test
+    void writesThatWaitForARecoveryLeaveTheWindowToOthers() {
+        LongStream.range(0, 6).forEach(number -> write(RECOVERING, "moved" + number, 0, FLOOD_BYTES, 30_000));
+        write("staying", 0, FLOOD_BYTES, 30_000);
+
+        assertThat(passed).hasSize(7);
+    }
+
+    @Test
     void writesWithoutRoomOrTimeAreRefusedWithAHintAndNeverPassedOn() {
         List<CompletableFuture<WriteAck>> flood = new ArrayList<>();
         LongStream.range(0, 20).forEach(sequence -> flood.add(write("flood", sequence, FLOOD_BYTES, 300)));
@@ -94,10 +103,15 @@ class FairLogsTest implements PartitionLogs {
     }
 
     private CompletableFuture<WriteAck> write(String producer, long sequence, int bytes, int timeoutMillis) {
+        return write(0, producer, sequence, bytes, timeoutMillis);
+    }
+
+    private CompletableFuture<WriteAck> write(
+            int partition, String producer, long sequence, int bytes, int timeoutMillis) {
         BatchBuilder batch = new BatchBuilder(List.of(new Column(3, "text", ColumnType.TEXT, true)));
         return logs.append(new WriteRequest(
                 1,
-                0,
+                partition,
                 producer,
                 sequence,
                 0,
@@ -111,6 +125,11 @@ class FairLogsTest implements PartitionLogs {
         Passed write = new Passed(request, new CompletableFuture<>());
         passed.add(write);
         return write.answer();
+    }
+
+    @Override
+    public boolean serves(long tableId, int partition) {
+        return partition != RECOVERING;
     }
 
     @Override

@@ -22,6 +22,9 @@ public interface PartitionLogs {
      */
     CompletableFuture<WriteAck> append(WriteRequest request);
 
+    /** Whether a write would be sequenced now. If not, it is refused, or waits for a recovery without adding to the log's work. */
+    boolean serves(long tableId, int partition);
+
     /** Settles a write. A written one is reported as durable if the log has heard so, and otherwise as replicated. */
     CompletableFuture<WriteStatus> status(StatusRequest request);
 
