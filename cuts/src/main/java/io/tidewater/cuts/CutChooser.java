@@ -4,6 +4,7 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.wire.Empty;
@@ -47,8 +48,30 @@ final class CutChooser {
     /** All that was replicated before this call, and at least the tokens. */
     CompletableFuture<Cuts.Chosen> latest(
             TablePlacement table, TableMemory memory, List<Token> after, boolean staleOk, Deadline deadline) {
+        List<Token.Mark> marks = TokenMarks.in(table.definition(), after);
+        List<Token.Mark> doubted =
+                unproved(marks, memory, catalog.knownBoundary(table.definition().id()));
+        // Only its leader can tell whether a position of another epoch survived.
+        if (staleOk
+                || doubted.stream()
+                        .anyMatch(mark -> Position.epoch(mark.position())
+                                != table.assignments().get(mark.partition()).epoch())) {
+            return gather(table, memory, marks, staleOk, deadline);
+        }
+        return memory.latestCuts
+                .join(limit -> gather(table, memory, List.of(), false, limit), deadline, timer)
+                .thenCompose(shared -> shared.cut().schemaVersion()
+                                        >= table.definition().schema().version()
+                                && doubted.stream()
+                                        .allMatch(mark ->
+                                                TableMemory.proves(shared.cut().positions(), mark))
+                        ? CompletableFuture.completedFuture(shared)
+                        : gather(table, memory, marks, false, deadline));
+    }
+
+    private CompletableFuture<Cuts.Chosen> gather(
+            TablePlacement table, TableMemory memory, List<Token.Mark> marks, boolean staleOk, Deadline deadline) {
         TableDefinition definition = table.definition();
-        List<Token.Mark> marks = TokenMarks.in(definition, after);
         return catalog.pin(definition.id(), deadline).thenCompose(version -> {
             long[] boundary = version.boundary();
             Floors floors = version.floors();

@@ -2,6 +2,7 @@ package io.tidewater.cuts;
 
 import io.tidewater.core.Position;
 import io.tidewater.core.Token;
+import io.tidewater.spi.stage.Cuts;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What this node remembers of one table from earlier cuts and watermarks. */
 final class TableMemory {
     final Silence silence = new Silence();
+    final SharedRounds<Cuts.Chosen> latestCuts = new SharedRounds<>();
     final List<Integer> allPartitions;
 
     /** By partition, some position that was replicated. */

@@ -237,11 +237,6 @@ final class TableModel {
                 boolean isBackfill = Thread.currentThread().getName().startsWith("stage-backfill");
                 return run(engine, request, isBackfill ? backfilledRows : queriedRows, deadline);
             }
-
-            @Override
-            public Result scanLocally(ScanRequest request, Deadline deadline) {
-                throw new UnsupportedOperationException();
-            }
         };
     }
 

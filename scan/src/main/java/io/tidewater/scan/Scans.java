@@ -19,10 +19,4 @@ public interface Scans {
 
     /** Spreads the work over the cluster. It has begun when this returns. */
     Result scan(ScanRequest request, Deadline deadline);
-
-    /**
-     * Does all the work on this node, from its own hot tier and else from files, and fails with UNAVAILABLE if some rows
-     * are in neither. It suits a partition's leader that follows its own rows.
-     */
-    Result scanLocally(ScanRequest request, Deadline deadline);
 }

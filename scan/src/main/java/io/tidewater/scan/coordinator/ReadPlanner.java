@@ -20,6 +20,7 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,8 @@ final class ReadPlanner {
             for (int range = cold.size() - 1; range >= 0; range--) {
                 positions[cold.partition(range)] = cold.after(range);
             }
-            return positions;
+            // Looking for a version within positions that skip nothing could cost a trip to the store.
+            return Arrays.stream(positions).allMatch(position -> position == 0) ? null : positions;
         }
     }
 

@@ -62,11 +62,6 @@ public final class RepeatedRollups implements Scans {
         return new Remembered(question, all, question.rowsFrom(earlier), scans.scan(rest, deadline));
     }
 
-    @Override
-    public Result scanLocally(ScanRequest request, Deadline deadline) {
-        return scans.scanLocally(request, deadline);
-    }
-
     /** Gives the known rows and then the scan's, and keeps their merge if the scan ends well. */
     private final class Remembered implements Result {
         private final RollupQuestion question;

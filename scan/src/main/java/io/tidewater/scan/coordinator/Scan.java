@@ -77,7 +77,6 @@ final class Scan {
     private final TableDefinition table;
     private final ScanRequest request;
     private final Job job;
-    private final boolean local;
     private final Deadline deadline;
     private final ScanResult result;
     private volatile @Nullable TidewaterException lastRefusal;
@@ -86,12 +85,11 @@ final class Scan {
     private Tiling tiling;
     private Holdback rows;
 
-    Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, boolean local, ScanResult result) {
+    Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, ScanResult result) {
         this.tools = tools;
         this.table = table;
         this.request = request;
         this.job = job;
-        this.local = local;
         this.deadline = result.deadline();
         this.result = result;
         this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
@@ -121,7 +119,7 @@ final class Scan {
     private void readInRounds() {
         // Stopping just short of the deadline leaves time to say which partition is missing.
         Deadline stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
-        for (int attempt = 0; !tiling.unread().isEmpty() && !(local && attempt > 2); attempt++) {
+        for (int attempt = 0; !tiling.unread().isEmpty(); attempt++) {
             if (attempt > 0) {
                 if (stall.hasPassed()) {
                     return;
@@ -261,9 +259,6 @@ final class Scan {
     }
 
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
-        if (local) {
-            return hot.isEmpty() ? Map.of() : Map.of(tools.node().nodeId(), hot);
-        }
         ClusterState state = tools.cluster().state();
         Set<String> late = attempt == 0 ? lateNodes().late() : Set.of();
         return ReadPlanner.assignHot(
@@ -310,7 +305,7 @@ final class Scan {
         FileQueue.Use use = ReadPlanner.useOf(job, request.fragment());
         FileQueue.Sizes sizes = ReadPlanner.taskSizes(
                 use, tools.cache().capacityBytes(), tools.node().cores());
-        if (local || parts.isEmpty()) {
+        if (parts.isEmpty()) {
             return new FileQueue(Map.of(self, parts), use, sizes);
         }
         FileQueue queue = new FileQueue(ReadPlanner.assignFiles(parts, members, avoided, self), use, sizes);
@@ -337,9 +332,7 @@ final class Scan {
 
     private @Nullable String standInFor(String node, Task task) {
         ClusterState state = tools.cluster().state();
-        return local
-                ? null
-                : ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
+        return ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
     }
 
     /** No pause comes before the first retry, which usually just needs another node or a newer version. */

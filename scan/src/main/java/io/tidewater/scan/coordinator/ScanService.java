@@ -47,12 +47,12 @@ public final class ScanService implements Scans, AutoCloseable {
 
     @Override
     public Result scan(ScanRequest request, Deadline deadline) {
-        return start(request, false, deadline);
-    }
-
-    @Override
-    public Result scanLocally(ScanRequest request, Deadline deadline) {
-        return start(request, true, deadline);
+        TableDefinition table =
+                tools.cluster().state().table(request.cut().tableId()).definition();
+        Job job = Job.of(table, request);
+        ScanResult result = new ScanResult(engine, job, deadline);
+        Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);
+        return result;
     }
 
     @Override
@@ -60,15 +60,6 @@ public final class ScanService implements Scans, AutoCloseable {
         timer.shutdownNow();
         tools.tasks().forEach(RemoteTask::cancel);
         worker.close();
-    }
-
-    private Result start(ScanRequest request, boolean local, Deadline deadline) {
-        TableDefinition table =
-                tools.cluster().state().table(request.cut().tableId()).definition();
-        Job job = Job.of(table, request);
-        ScanResult result = new ScanResult(engine, job, deadline);
-        Thread.startVirtualThread(new Scan(tools, table, request, job, local, result)::run);
-        return result;
     }
 
     private void abandonSilentNodes(ClusterState state) {

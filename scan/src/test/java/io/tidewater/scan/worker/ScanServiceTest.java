@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.columns.parquet.SampleRows;
 import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
@@ -66,7 +67,7 @@ class ScanServiceTest extends ScanFixture {
                     lookup ? List.of(new ColumnFilter(key.fieldId(), null, null, List.of(value))) : List.of(),
                     random.nextBoolean() ? null : fragment("FROM r"));
             Scans scans = nodes.get(random.nextInt(3)).scans;
-            BatchStream result = step % 5 == 0 ? scans.scanLocally(request, soon()) : scans.scan(request, soon());
+            BatchStream result = scans.scan(request, soon());
             if (random.nextInt(3) == 0) {
                 table.seal(IDS.get(random.nextInt(3)));
             }
@@ -148,7 +149,7 @@ class ScanServiceTest extends ScanFixture {
     void aGapFailsTheScanAndNamesItsPartition() {
         write(30, 30);
         nodes.forEach(node -> node.held = ranges -> ranges.minus(PositionRanges.of(4, 5, 6)));
-        BatchStream result = nodes.getFirst().scans.scanLocally(all(table.cut(), "FROM r"), soon());
+        BatchStream result = nodes.getFirst().scans.scan(all(table.cut(), "FROM r"), Deadline.afterMillis(5_000));
         assertThat(failureOf(result)).hasMessageContaining("Partition 4");
     }
 
@@ -181,7 +182,7 @@ class ScanServiceTest extends ScanFixture {
         List<List<Object>> rows = expected(table.cut(), null);
         int replans = 0;
         for (int flip = 0; flip < 200; flip++) {
-            Scans.Result result = nodes.get(1).scans.scanLocally(request, soon());
+            Scans.Result result = nodes.get(1).scans.scan(request, soon());
             assertThat(sorted(result)).as("after flip %d", flip).isEqualTo(rows);
             replans += result.statistics().replans();
             nodes.get(1).cache.damage(random);

@@ -7,6 +7,8 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +40,7 @@ final class Admission {
 
     private final Lanes<Ticket> lanes;
     private final LongAdder refusals;
+    private final Task recheck;
 
     Admission(NodeContext node, Cluster cluster) {
         int shortPlaces = node.settings().get(SHORT_PLACES);
@@ -51,6 +54,10 @@ final class Admission {
         if (shortPlaces == 0) {
             cluster.subscribe(state -> resize(limits.sharedBy(state.members().size())));
         }
+        recheck = node.background().task("Admitting queries", Background.NO_TABLE, Thread::startVirtualThread, () -> {
+            decide();
+            return waitingCount() > 0 ? RECHECK_MILLIS : Task.SLEEP;
+        });
         refusals = node.metrics().counter("query_refusals_total", "Queries refused or ended because too many ran");
         node.metrics().gauge("queries_waiting", "Queries that wait for their turn", this::waitingCount);
     }
@@ -68,17 +75,14 @@ final class Admission {
         }
         query.hold(ticket, this::leave);
         decide();
-        while (!ticket.admitted().isDone()) {
-            if (query.deadline().hasPassed()) {
-                throw refusal("The query's time ran out while it waited for others to end");
-            }
+        if (!ticket.admitted().isDone()) {
+            recheck.wakeAfter(RECHECK_MILLIS);
             try {
-                query.deadline().atMostMillis(RECHECK_MILLIS).await(ticket.admitted());
+                query.deadline().await(ticket.admitted());
             } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.TIMEOUT) {
-                    throw e;
-                }
-                decide();
+                throw e.code() == ErrorCode.TIMEOUT
+                        ? refusal("The query's time ran out while it waited for others to end")
+                        : e;
             }
         }
         if (!ticket.admitted().resultNow()) {
