@@ -27,3 +27,13 @@ starts, and a mistyped voter never leads. The price is that a node with an empty
 **What the simulation found.** On its first run, seed 7 had two clusters serving as incarnation 2. Both had read the same record and
 computed the same successor. The loser of the conditional PUT read back, found exactly the bytes that it had sent, and took them for its own.
 The raised record now keeps its writer's random claim until the incarnation has started.
+
+## All the old disks came back
+
+The checker later put back every disk from before a restore. Those nodes elected a leader, which registered them and granted leases for the
+seven seconds until its first read of the record had been acted on, and one write was acknowledged as `replicated` and lost. Reading
+the record "at start and periodically" had been built as a step beside serving, and not before it.
+
+Making every new leader look first would make failovers wait for the store. A leader now waits only if its own node has no lease
+and its last look began more than a lease ago. That is so after a restart or a long pause, and never in a failover. It also closes the lease that a cluster
+which had been paused as a whole could still grant itself. A store that is known to be down ends the wait, so an outage blocks no restart.

@@ -101,15 +101,15 @@ public final class ControlPart implements AutoCloseable {
         ControllerService service = null;
         Joining joining = new Joining(context, store, voters);
         CompletableFuture<Identity> seated = joining.proved();
+        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
                         "Node %s is named in cluster.voters, so it needs the controller role".formatted(self.id()));
             }
-            service = new ControllerService(context, voters, store, tables, times);
+            service = new ControllerService(context, voters, store, tables, times, link::holdsLease);
             seated = service.start(seated).thenCompose(_ -> joining.proved());
         }
-        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
         link.reportMemory(context.memoryBytes());
         // A voter registers only once it can vote, so a rolling restart that waits for that keeps the quorum.
         link.start(seated);

@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,8 @@ final class ControllerService implements AutoCloseable {
             List<String> voters,
             ObjectStore store,
             Supplier<DurableTables> tables,
-            RecordKeeper.Times times) {
+            RecordKeeper.Times times,
+            BooleanSupplier holdsLease) {
         this.context = context;
         this.voters = voters;
         timing = ControlSettings.timing(context.settings());
@@ -61,7 +63,7 @@ final class ControllerService implements AutoCloseable {
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
         surroundings = new ControllerTerm.Surroundings(
-                context, voter, store, tables, times, thread, () -> tickWithin(Controller.TICK_MILLIS));
+                context, voter, store, tables, times, holdsLease, thread, () -> tickWithin(Controller.TICK_MILLIS));
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 

@@ -13,6 +13,7 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Problem;
+import io.tidewater.spi.cluster.DefinitionsLease;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.Metrics;
@@ -32,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -55,6 +57,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             ObjectStore store,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
+            BooleanSupplier holdsLease,
             Executor thread,
             Runnable hurry) {}
 
@@ -73,6 +76,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private long yieldedAtMillis = nowMillis();
     private volatile ControlState state;
     private volatile boolean inDoubt;
+
+    /** When the keeper last began a look at the record that has ended, with an answer or without. */
+    private volatile long lookedAtMillis = nowMillis() - DefinitionsLease.MILLIS;
+
     private volatile @Nullable String storeTrouble;
     private volatile boolean ended;
 
@@ -119,6 +126,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         }
         try {
             controller.advanceTo(nowMillis());
+            controller.awaitRecord(mayBeReplaced());
             event.accept(controller);
             controller.act();
             if (!controller.isQuiet()) {
@@ -273,6 +281,16 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                         .thenCompose(answer -> answer));
     }
 
+    /**
+     * After a restart or a long pause, a restore may have happened meanwhile. A restore waits out every lease, so a leader
+     * whose own node has one need not look, and a failover never waits for the store.
+     */
+    private boolean mayBeReplaced() {
+        return nowMillis() - lookedAtMillis >= DefinitionsLease.MILLIS
+                && !around.holdsLease().getAsBoolean()
+                && !around.store().isKnownDown();
+    }
+
     private void keepRecord() {
         RecordKeeper records = new RecordKeeper(new RecordKeeper.Surroundings(
                 around.store(),
@@ -282,12 +300,17 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 around.times(),
                 Deadline::nowMillis,
                 new SecureRandom()));
+        long earlierStepMillis = lookedAtMillis;
         while (!ended) {
+            long beganMillis = nowMillis();
             try {
                 long version = state.version();
                 long waitMillis = records.step();
                 long dueMillis = nowMillis() + waitMillis;
                 storeTrouble = null;
+                // What a step has read is acted on by the next.
+                lookedAtMillis = Math.max(lookedAtMillis, waitMillis > 0 ? beganMillis : earlierStepMillis);
+                earlierStepMillis = beganMillis;
                 // Blocking calls inside a step can use up a wake-up, so the version decides.
                 while (!ended && state.version() == version && nowMillis() < dueMillis) {
                     pause(dueMillis - nowMillis());
@@ -297,6 +320,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                     LOG.warn("The controller cannot use its record in the store, and keeps trying: {}", e.getMessage());
                 }
                 storeTrouble = e.getMessage();
+                lookedAtMillis = beganMillis;
                 pause(STORE_RETRY_MILLIS);
             }
         }

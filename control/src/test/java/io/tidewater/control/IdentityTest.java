@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Folders, stores and clusters that do not belong together. */
@@ -35,7 +36,10 @@ class IdentityTest extends ClusterFixture {
             nodes.awaitWaitingFor("n1", "replaced by incarnation 2");
 
             nodes.killAll();
+            nodes.readsMayGo = new CompletableFuture<>();
             nodes.start(VOTERS);
+            nodes.awaitWaitingFor("n1", "has not been replaced");
+            nodes.readsMayGo.complete(null);
             nodes.awaitWaitingFor("n1", "replaced by incarnation 2");
             assertThat(VOTERS).allMatch(id -> nodes.cluster(id).state().equals(ClusterState.UNKNOWN));
             assertThat(record().get("incarnation").asLong()).isEqualTo(2);

@@ -53,6 +53,9 @@ final class TestCluster implements AutoCloseable {
     /** Nodes that alone cannot reach the store. */
     final Set<String> cutFromStore = ConcurrentHashMap.newKeySet();
 
+    /** The controller leader's requests to the store wait for this. */
+    volatile CompletableFuture<Void> readsMayGo = CompletableFuture.completedFuture(null);
+
     /** Nodes that have been given a store of their own. */
     final Map<String, MemoryObjectStore> otherStores = new ConcurrentHashMap<>();
 
@@ -205,6 +208,9 @@ final class TestCluster implements AutoCloseable {
         unreachable.setDown(true);
         return (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (self, method, arguments) -> {
+                    if (Thread.currentThread().getName().equals("cluster-record")) {
+                        readsMayGo.join();
+                    }
                     try {
                         return method.getName().equals("at")
                                 ? self

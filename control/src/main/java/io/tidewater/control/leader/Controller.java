@@ -60,6 +60,8 @@ public final class Controller {
     private final long startedAtMillis;
     private final List<CompletableFuture<ControlState>> waiters = new ArrayList<>();
 
+    private static final String RECORD = "the object store to show that this cluster has not been replaced";
+
     private ControlState state;
     /** While this is set, the state cannot be trusted and nothing is decided or sent. */
     private @Nullable String waitingFor;
@@ -98,6 +100,16 @@ public final class Controller {
     /** What keeps the controller from serving, if anything. */
     public @Nullable String waitingFor() {
         return waitingFor;
+    }
+
+    /** While the record may show that this cluster has been replaced, it registers nobody and grants no lease. */
+    public void awaitRecord(boolean waits) {
+        if (waits && waitingFor == null) {
+            waitingFor = RECORD;
+        } else if (!waits && RECORD.equals(waitingFor)) {
+            waitingFor = null;
+            planWanted = true;
+        }
     }
 
     public void advanceTo(long millis) {
