@@ -31,6 +31,7 @@ LOG_BUGS = {
     "lease-outlives-fence": ("Partition", "leader.endSession();", ""),
     "watermark-without-lease": ("Proofs", "&& leadership.leaseUntilMillis() > now", ""),
     "position-without-lease": ("Replica", "held.holdsAt(clock.getAsLong())", "true"),
+    "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
     "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),
     "status-answers-early": ("Sequencer", "writer.lastRecord, call, written", "0, call, written"),
@@ -47,14 +48,13 @@ LOG_BUGS = {
 }
 VOUCHING_BUGS = {
     "vouch-for-own-log-only": ("Vouching", "!claim.compared && theirs > claim.target", "false"),
-    "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
     "vouch-before-own-fsync": ("Vouching", "|| replica.syncedNumber() < claim.target", ""),
     "vouch-before-other-fsync": ("Tails", "if (synced)", "if (true)"),
     "vouch-for-young-records": ("Vouching", "now - claim.knownMillis < Timing.VOUCHED_AGE_MILLIS ||", ""),
-    "vouch-despite-fence": (
+    "vouch-in-any-epoch": (
         "Partition",
         "Assignment assignment = assignment(); return epoch == fence",
-        "Assignment assignment = assignment(); return epoch < fence && counts || epoch == fence",
+        "Assignment assignment = assignment(); return counts || epoch == fence",
     ),
     "vouch-without-counting": ("Partition", "&& counts && servingEpoch", "&& servingEpoch"),
     "vouch-before-serving": ("Feed", "&& leadership.isServing()", ""),
