@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
 import java.time.Duration;
@@ -150,7 +151,7 @@ final class ReadLoop {
                             pace.answered(System.nanoTime() - nowNanos);
                             succeed(nodes.resultOf(page, node, timeout));
                         } else if (node.equals(address)) {
-                            retryOrFail(TidewaterException.from(failure));
+                            retryOrFail(node, TidewaterException.from(failure));
                         }
                     });
         }
@@ -163,7 +164,11 @@ final class ReadLoop {
             }
         }
 
-        private void retryOrFail(TidewaterException failure) {
+        private void retryOrFail(String node, TidewaterException failure) {
+            if (failure.code() == ErrorCode.UNAVAILABLE) {
+                // It may be cut off from the other nodes.
+                health.silent(node);
+            }
             address = null;
             long delayNanos = Backoff.delayNanos(failure.problem(), failures++, ThreadLocalRandom.current());
             if (failure.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {

@@ -41,6 +41,8 @@ final class FakeCluster implements AutoCloseable {
     volatile CompletableFuture<?> answering = CompletableFuture.completedFuture(null);
 
     final Set<Integer> readers = ConcurrentHashMap.newKeySet();
+    volatile int cutOff = -1;
+    final AtomicInteger readsWhileCutOff = new AtomicInteger();
     volatile boolean firstNodeHearsNoNews;
     final AtomicInteger misdirectedWrites = new AtomicInteger();
 
@@ -110,6 +112,10 @@ final class FakeCluster implements AutoCloseable {
                 request -> of(request.producer()).status(request.sequence(), request.generation()));
         dispatcher.serve(ClientProtocol.QUERY, (request, _) -> {
             readers.add(node);
+            if (node == cutOff) {
+                readsWhileCutOff.incrementAndGet();
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "No partition could be reached");
+            }
             QueryPage page = queries.apply(request);
             return answering.thenApply(_ -> page);
         });

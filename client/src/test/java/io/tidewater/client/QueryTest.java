@@ -139,6 +139,17 @@ class QueryTest {
     }
 
     @Test
+    void laterReadsAvoidANodeThatIsCutOffFromTheOthers() {
+        readFromAllNodes();
+        cluster.cutOff = 0;
+        for (int query = 0; query < 30; query++) {
+            assertThat(client.query("SELECT 1").toList()).hasSize(1);
+        }
+
+        assertThat(cluster.readsWhileCutOff).hasValue(1);
+    }
+
+    @Test
     void aSlowStatementOnALivingNodeIsNotRepeated() {
         readFromAllNodes();
         AtomicInteger attempts = new AtomicInteger();

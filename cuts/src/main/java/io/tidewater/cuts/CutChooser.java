@@ -24,7 +24,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +38,15 @@ final class CutChooser {
     private final Fanout fanout;
     private final LeaderRouter router;
     private final Catalog catalog;
+    private final Isolation isolation;
     private final ScheduledExecutorService timer;
 
-    CutChooser(Fanout fanout, LeaderRouter router, Catalog catalog, ScheduledExecutorService timer) {
+    CutChooser(
+            Fanout fanout, LeaderRouter router, Catalog catalog, Isolation isolation, ScheduledExecutorService timer) {
         this.fanout = fanout;
         this.router = router;
         this.catalog = catalog;
+        this.isolation = isolation;
         this.timer = timer;
     }
 
@@ -93,28 +98,31 @@ final class CutChooser {
                                     .toList(),
                             deadline.atMostMillis(Math.min(STALE_PATIENCE_MILLIS, deadline.remainingMillis() / 2)),
                             round);
-            return (staleOk
-                            ? router.askInRounds(
-                                    definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
-                            : router.askAll(definition.id(), deadline, round))
-                    .thenCombine(skipped, (missing, behind) -> {
-                        if (!missing.isEmpty()) {
-                            throw router.unreachable(definition.id(), missing);
-                        }
-                        long[] positions = gathering.positions(catalog.knownBoundary(definition.id()));
-                        memory.replicated = positions;
-                        return new Cuts.Chosen(
-                                new Cut(
-                                        definition.id(),
-                                        positions,
-                                        Math.max(definition.schema().version(), gathering.schemaVersion),
-                                        // One may have been committed while a token was awaited.
-                                        floors.plus(knownFloors(definition.id()))),
-                                behind.stream()
-                                        .sorted()
-                                        .map(partition -> memory.silence.laggard(table, partition))
-                                        .toList());
-                    });
+            CompletableFuture<List<Integer>> unanswered = staleOk
+                    ? router.askInRounds(definition.id(), List.copyOf(required), Integer::intValue, deadline, round)
+                    : router.askAll(definition.id(), deadline, round);
+            isolation.watch(
+                    unanswered,
+                    () -> gathering.heardOthers,
+                    () -> gathering.giveUp(unanswered, staleOk ? required::contains : _ -> true));
+            return unanswered.thenCombine(skipped, (missing, behind) -> {
+                if (!missing.isEmpty()) {
+                    throw router.unreachable(definition.id(), missing);
+                }
+                long[] positions = gathering.positions(catalog.knownBoundary(definition.id()));
+                memory.replicated = positions;
+                return new Cuts.Chosen(
+                        new Cut(
+                                definition.id(),
+                                positions,
+                                Math.max(definition.schema().version(), gathering.schemaVersion),
+                                // One may have been committed while a token was awaited.
+                                floors.plus(knownFloors(definition.id()))),
+                        behind.stream()
+                                .sorted()
+                                .map(partition -> memory.silence.laggard(table, partition))
+                                .toList());
+            });
         });
     }
 
@@ -207,6 +215,7 @@ final class CutChooser {
         private final int[] givenBy;
 
         private int answers;
+        private volatile boolean heardOthers;
 
         /** ALTER TABLE does not wait for a node that is paused or cut off, so the leaders may know better than this one. */
         private volatile int schemaVersion;
@@ -228,7 +237,8 @@ final class CutChooser {
                             tableId,
                             Round.each(asked, (_, partitions) -> after(partitions)),
                             deadline),
-                    (leader, answer) -> answer.thenApply(given -> take(given, asked.getOrDefault(leader, List.of()))));
+                    (leader, answer) ->
+                            answer.thenApply(given -> take(leader, given, asked.getOrDefault(leader, List.of()))));
         }
 
         /** Asks the first follower that is not late itself, which is also where a scan will look for the rows. */
@@ -253,19 +263,33 @@ final class CutChooser {
                     .entrySet()
                     .stream()
                     .map(answer -> answer.getValue()
-                            .thenApply(
-                                    given -> takeVouched(given, byFollower.getOrDefault(answer.getKey(), List.of()))))
+                            .thenApply(given -> takeVouched(
+                                    answer.getKey(), given, byFollower.getOrDefault(answer.getKey(), List.of()))))
                     .reduce(
                             CompletableFuture.completedFuture(true),
                             (one, other) -> one.thenCombine(other, Boolean::logicalAnd));
         }
 
         /** Only a leader can wait for a token, or tell whether one of an earlier epoch survived. */
-        private synchronized boolean takeVouched(StageProtocol.Replicated answer, List<Integer> asked) {
-            return take(answer, asked).isEmpty()
+        private synchronized boolean takeVouched(String node, StageProtocol.Replicated answer, List<Integer> asked) {
+            return take(node, answer, asked).isEmpty()
                     && asked.stream()
                             .flatMap(partition -> marks.getOrDefault(partition, List.of()).stream())
                             .allMatch(mark -> TableMemory.proves(positions, mark));
+        }
+
+        /** Ends the wait with the needed partitions that no answer has had, if there are any. */
+        void giveUp(CompletableFuture<List<Integer>> unanswered, IntPredicate needed) {
+            List<Integer> missing;
+            synchronized (this) {
+                missing = IntStream.range(0, givenBy.length)
+                        .filter(partition -> givenBy[partition] == 0 && needed.test(partition))
+                        .boxed()
+                        .toList();
+            }
+            if (!missing.isEmpty()) {
+                unanswered.complete(missing);
+            }
         }
 
         private StageProtocol.After after(List<Integer> partitions) {
@@ -283,7 +307,8 @@ final class CutChooser {
                     : new StageProtocol.After(awaited, deadline.remainingMillis());
         }
 
-        private synchronized List<Integer> take(StageProtocol.Replicated answer, List<Integer> asked) {
+        private synchronized List<Integer> take(String node, StageProtocol.Replicated answer, List<Integer> asked) {
+            heardOthers = heardOthers || isolation.isOther(node);
             answers++;
             schemaVersion = Math.max(schemaVersion, answer.schemaVersion());
             for (int index = 0; index < answer.partitions().length; index++) {

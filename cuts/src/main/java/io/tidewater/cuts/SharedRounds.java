@@ -92,11 +92,14 @@ final class SharedRounds<T> {
         synchronized (this) {
             running--;
         }
+        // A round that gave up early would have done so for the more patient callers too.
+        boolean ranOut = limit.remainingMillis() <= 1;
         List<Caller<T>> again = new ArrayList<>();
         for (Caller<T> caller : batch) {
             if (failure == null) {
                 caller.answer().complete(answer);
-            } else if (caller.deadline().nanos() - limit.nanos() > 0
+            } else if (ranOut
+                    && caller.deadline().nanos() - limit.nanos() > 0
                     && TidewaterException.from(failure).code().isTransient()) {
                 again.add(caller);
             } else {

@@ -58,7 +58,8 @@ public final class Stages implements Cuts {
         this.router = router;
         this.executor = timer;
         this.catalog = sources.catalog();
-        this.chooser = new CutChooser(fanout, router, sources.catalog(), timer);
+        this.chooser =
+                new CutChooser(fanout, router, sources.catalog(), new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources);

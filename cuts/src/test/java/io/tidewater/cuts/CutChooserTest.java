@@ -1,10 +1,13 @@
 package io.tidewater.cuts;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.peers.testing.LoopbackNode;
@@ -23,20 +26,39 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CutChooserTest {
+    private final TablePlacement table = new TablePlacement(
+            new TableDefinition(1, "t", 1, 2, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of()),
+            List.of(ledBy("stale"), ledBy("current")),
+            "current",
+            1);
+    private final Cluster cluster = answering(
+            Cluster.class,
+            Map.of(
+                    "state",
+                    new ClusterState(1, 1, Map.of(), Map.of(1L, table)),
+                    "refresh",
+                    CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No controller"))));
+
+    @Test
+    @Timeout(60)
+    void aNodeThatReachesNobodyDoesNotKeepItsCallerUntilTheDeadline(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of());
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            LoopbackNode.introduce(List.of(stale, current));
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            current.context().peers().fanout().serve(StageProtocol.CUT, (_, _, _) -> new CompletableFuture<>());
+
+            assertThatThrownBy(() -> latestOn(stale, timer)).hasMessageContaining("partition 1, led by current");
+        }
+    }
+
     @Test
     void aNodeThatMissedAnAlterTakesTheSchemaFromALeader(@TempDir Path directory) {
-        TablePlacement table = new TablePlacement(
-                new TableDefinition(1, "t", 1, 2, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of()),
-                List.of(ledBy("stale"), ledBy("current")),
-                "current",
-                1);
-        Cluster cluster =
-                answering(Cluster.class, Map.of("state", new ClusterState(1, 1, Map.of(), Map.of(1L, table))));
-        TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
-        Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
         try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
                 LoopbackNode current = new LoopbackNode("current", directory, Map.of());
                 ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -44,14 +66,25 @@ class CutChooserTest {
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             answerCuts(current, new StageProtocol.Replicated(2, new int[] {1}, new long[] {7}));
 
-            Cut cut = new CutChooser(stale.context().peers().fanout(), new LeaderRouter(cluster, timer), catalog, timer)
-                    .latest(table, new TableMemory(2), List.of(), false, Deadline.afterMillis(30_000))
-                    .join()
-                    .cut();
+            Cut cut = latestOn(stale, timer);
 
             assertThat(cut.positions()).containsExactly(5, 7);
             assertThat(cut.schemaVersion()).isEqualTo(2);
         }
+    }
+
+    private Cut latestOn(LoopbackNode node, ScheduledExecutorService timer) {
+        TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
+        Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
+        return new CutChooser(
+                        node.context().peers().fanout(),
+                        new LeaderRouter(cluster, timer),
+                        catalog,
+                        new Isolation(node.context().nodeId(), cluster, timer),
+                        timer)
+                .latest(table, new TableMemory(2), List.of(), false, Deadline.afterMillis(3_600_000))
+                .join()
+                .cut();
     }
 
     private static Assignment ledBy(String leader) {
