@@ -38,10 +38,11 @@ class DefinitionsTest extends ClusterFixture {
         assertFails(cluster.createTable(Tables.table(12, "Totals", 1), soon()), ErrorCode.INVALID_SQL, "View Totals");
         assertFails(cluster.createTable(Tables.table(12, "none", 0), soon()), ErrorCode.INVALID_SQL, "partitions");
 
-        get(cluster.dropTable(11, soon()));
+        assertFails(cluster.dropTable(11, 1, soon()), ErrorCode.UNAVAILABLE, "meanwhile");
+        get(cluster.dropTable(11, 2, soon()));
         assertThat(nodes.catalog.dropped).containsExactly(11L);
         VOTERS.forEach(id -> assertThat(nodes.cluster(id).state().tables()).isEmpty());
-        assertFails(cluster.dropTable(11, soon()), ErrorCode.NOT_FOUND, "11");
+        assertFails(cluster.dropTable(11, 2, soon()), ErrorCode.NOT_FOUND, "11");
     }
 
     @Test
@@ -51,7 +52,7 @@ class DefinitionsTest extends ClusterFixture {
         Cluster cluster = nodes.cluster(nodes.leader());
         nodes.kill(away);
 
-        CompletableFuture<Void> dropping = cluster.dropTable(READINGS.id(), soon());
+        CompletableFuture<Void> dropping = cluster.dropTable(READINGS.id(), 1, soon());
         long version = nodes.awaitState("it is dropped", state -> state.tables().isEmpty())
                 .version();
         assertFails(cluster.whenSettled(version, Deadline.afterMillis(100)), ErrorCode.UNAVAILABLE, "is made");

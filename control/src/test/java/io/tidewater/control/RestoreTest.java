@@ -20,7 +20,7 @@ class RestoreTest extends ClusterFixture {
         get(nodes.cluster("n1").alterTable(altered, soon()));
         get(nodes.part("n1").putCredential("key", "hash", soon()));
         nodes.create(Tables.table(12, "dropped", 1));
-        get(nodes.cluster("n1").dropTable(12, soon()));
+        get(nodes.cluster("n1").dropTable(12, 1, soon()));
         TablePlacement before = nodes.current().table(11);
         loseAllDisks();
         nodes.store.setDown(true);

@@ -51,7 +51,7 @@ final class FilesTable implements SystemTable {
 
     @Override
     public Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
-        return cluster.state().tables().values().stream()
+        return cluster.state().liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> access.allows(Access.Right.READ, table))
                 .sorted(Comparator.comparing(TableDefinition::name))

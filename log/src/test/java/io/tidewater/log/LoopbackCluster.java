@@ -249,7 +249,7 @@ final class LoopbackCluster implements AutoCloseable {
         }
 
         @Override
-        public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+        public CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline) {
             throw notForTheLog();
         }
 

@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,6 +161,22 @@ class KeysTest {
         sql(ADMIN, "DROP TABLE payroll").ok();
         createTables("payroll");
         expect(false, sql(key, "FROM payroll"));
+    }
+
+    @Test
+    void onlyATablesAdminBringsItBackAndEachStatementShowsWhoseItIs() {
+        createTables("audited");
+        String owner = key("olga", "admin", "audited");
+        String reader = key("rita", "read", "audited");
+        sql(owner, "DROP TABLE audited").ok();
+        expect(false, sql(reader, "UNDROP TABLE audited"));
+        expect(false, sql(reader, "PURGE TABLE audited"));
+        assertThat(sql(reader, "FROM system.dropped_tables").ok().get("rows")).isEmpty();
+        assertThat(sql(ADMIN, "FROM system.dropped_tables").ok().toString()).contains("olga");
+        sql(owner, "UNDROP TABLE audited").ok();
+        expect(true, sql(reader, "FROM audited"));
+        assertThat(sql(ADMIN, "SELECT principal FROM system.queries WHERE sql = 'UNDROP TABLE audited' ORDER BY 1").ok().get("rows"))
+                .hasToString("[[\"olga\"],[\"rita\"]]");
     }
 
     @Test

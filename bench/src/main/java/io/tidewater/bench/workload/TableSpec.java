@@ -105,7 +105,7 @@ public record TableSpec(
         List<String> statements = new ArrayList<>();
         Optional.ofNullable(view).ifPresent(it -> statements.add("DROP MATERIALIZED VIEW \"%s\"".formatted(it)));
         Optional.ofNullable(index).ifPresent(it -> statements.add("DROP SEARCH INDEX \"%s\"".formatted(it)));
-        statements.add("DROP TABLE \"%s\"".formatted(name));
+        statements.add("DROP TABLE \"%s\" PURGE".formatted(name));
         return statements;
     }
 

@@ -33,7 +33,7 @@ final class Definer {
         int number = created++;
         change(Verb.CREATE, "side_" + number, "CREATE TABLE %s (x BIGINT) WITH (partitions = 1)");
         if (number >= LIVE_TABLES) {
-            change(Verb.DROP, "side_" + (number - LIVE_TABLES), "DROP TABLE %s");
+            change(Verb.DROP, "side_" + (number - LIVE_TABLES), "DROP TABLE %s PURGE");
         }
         lookFor("side_" + Math.max(0, number - random.nextInt(2 * LIVE_TABLES)));
         if (number % TABLES_PER_COLUMN == 0) {

@@ -34,7 +34,7 @@ final class Capacity {
         if (growsBeyond(allowedBytes, Capacity::heapBytes, before, after)) {
             return full(
                     ("its tables, partitions, columns, views and indexes would take %,d MiB on a node, and the smallest "
-                                    + "allows %,d MiB, an eighth of its node.memory. Use fewer partitions, drop something, or "
+                                    + "allows %,d MiB, an eighth of its node.memory. Use fewer partitions, drop or purge something (see system.dropped_tables), or "
                                     + "give the nodes more memory")
                             .formatted(Math.ceilDiv(sum(after, Capacity::heapBytes), 1 << 20), allowedBytes >> 20));
         }

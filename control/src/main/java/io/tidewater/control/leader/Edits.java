@@ -32,7 +32,7 @@ final class Edits {
                         ? Problem.of(ErrorCode.INVALID_SQL, "Table %s already exists".formatted(table.name()))
                         : refusalOfDefinition(table, draft, memoryBytes);
             case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft, memoryBytes);
-            case Command.DropTable(long tableId) -> draft.tables().containsKey(tableId) ? null : noSuchTable(tableId);
+            case Command.DropTable(long tableId, long revision) -> refusalUnlessAt(tableId, revision, draft);
             case Command.SetCredential credential ->
                 credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
                         ? Problem.of(
@@ -47,7 +47,7 @@ final class Edits {
             case Command.CreateTable(TableDefinition table) -> planner.placeTable(table);
             case Command.AlterTable(TableDefinition table) ->
                 Objects.requireNonNull(draft.tables().get(table.id())).redefine(table);
-            case Command.DropTable(long tableId) -> draft.tables().remove(tableId);
+            case Command.DropTable(long tableId, _) -> draft.tables().remove(tableId);
             case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
         }
     }
@@ -69,19 +69,25 @@ final class Edits {
     }
 
     private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft, long memoryBytes) {
-        Draft.Table current = draft.tables().get(table.id());
-        if (current == null) {
-            return noSuchTable(table.id());
+        Problem overtaken = refusalUnlessAt(table.id(), table.revision() - 1, draft);
+        if (overtaken != null) {
+            return overtaken;
         }
-        if (current.definition().revision() != table.revision() - 1) {
-            return Problem.of(
-                            ErrorCode.UNAVAILABLE, "Table %s was changed meanwhile; try again".formatted(table.name()))
-                    .withRetryAfterMillis(0);
-        }
-        if (current.size() != table.partitionCount()) {
+        if (Objects.requireNonNull(draft.tables().get(table.id())).size() != table.partitionCount()) {
             return Problem.of(ErrorCode.INVALID_SQL, "A table's partition count cannot change");
         }
         return refusalOfDefinition(table, draft, memoryBytes);
+    }
+
+    private static @Nullable Problem refusalUnlessAt(long tableId, long revision, Draft draft) {
+        Draft.Table current = draft.tables().get(tableId);
+        if (current == null) {
+            return noSuchTable(tableId);
+        }
+        return current.definition().revision() == revision
+                ? null
+                : Problem.of(ErrorCode.UNAVAILABLE, "Table %s was changed meanwhile; try again".formatted(current.definition().name()))
+                        .withRetryAfterMillis(0);
     }
 
     private static @Nullable Problem refusalOfDefinition(TableDefinition table, Draft draft, long memoryBytes) {
@@ -116,6 +122,9 @@ final class Edits {
     }
 
     private static Stream<Map.Entry<String, String>> namesAndKinds(TableDefinition table) {
+        if (!table.isLive()) {
+            return Stream.empty();
+        }
         return Stream.of(
                         Stream.of(Map.entry(table.name(), "Table")),
                         table.views().stream().map(view -> Map.entry(view.name(), "View")),

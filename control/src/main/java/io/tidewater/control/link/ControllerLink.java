@@ -231,8 +231,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
-        return request(new Command.DropTable(tableId), deadline);
+    public CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline) {
+        return request(new Command.DropTable(tableId, revision), deadline);
     }
 
     @Override

@@ -31,7 +31,8 @@ public sealed interface Command {
 
     record AlterTable(TableDefinition table) implements Edit {}
 
-    record DropTable(long tableId) implements Edit {}
+    /** Erases the table, if it is at this revision. It is checked before the edit becomes pending. */
+    record DropTable(long tableId, long revision) implements Edit {}
 
     /** A null value removes the credential. */
     record SetCredential(String name, @Nullable String value) implements Edit {

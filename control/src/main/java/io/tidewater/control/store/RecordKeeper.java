@@ -254,7 +254,7 @@ public final class RecordKeeper {
             switch (edit) {
                 case Command.CreateTable(TableDefinition table) -> define(table, incarnation);
                 case Command.AlterTable(TableDefinition table) -> define(table, incarnation);
-                case Command.DropTable(long tableId) -> tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
+                case Command.DropTable(long tableId, _) -> tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
                 case Command.SetCredential _ -> {}
             }
             return null;

@@ -187,7 +187,7 @@ public final class LeaseSimulation {
         }
         TableDefinition table = tables.get(random.nextInt(tables.size()));
         return switch (random.nextInt(6)) {
-            case 0 -> new Command.DropTable(table.id());
+            case 0 -> new Command.DropTable(table.id(), table.revision());
             case 1 -> new Command.SetCredential("key", committed.credentials().isEmpty() ? "hash" : null);
             default -> new Command.AlterTable(Tables.renamed(table, name));
         };

@@ -46,13 +46,13 @@ class LeasesTest {
     void onlyASilentMemberMakesAChangeWaitAndNeverANewTable() {
         Simulation cluster = new Simulation(1, 5, 0);
         cluster.request(new Command.CreateTable(Tables.table(1, "a", 1)));
-        assertThat(millisToSettle(cluster, new Command.DropTable(1))).isLessThan(100);
+        assertThat(millisToSettle(cluster, new Command.DropTable(1, 1))).isLessThan(100);
 
         cluster.kill("n4");
         cluster.run(60_000);
         assertThat(millisToSettle(cluster, new Command.CreateTable(Tables.table(2, "a", 1))))
                 .isLessThan(100);
-        assertThat(millisToSettle(cluster, new Command.DropTable(2)))
+        assertThat(millisToSettle(cluster, new Command.DropTable(2, 1)))
                 .isBetween(DefinitionsLease.WAIT_OUT_MILLIS, DefinitionsLease.WAIT_OUT_MILLIS + 200);
     }
 

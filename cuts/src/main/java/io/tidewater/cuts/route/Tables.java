@@ -27,10 +27,7 @@ public final class Tables {
     }
 
     public CompletableFuture<TablePlacement> byId(long tableId, Deadline deadline) {
-        return find(
-                state -> Optional.ofNullable(state.tables().get(tableId)),
-                "No table has ID " + tableId + "; it may have been dropped",
-                deadline);
+        return find(state -> state.findLiveTable(tableId), noSuchId(tableId), deadline);
     }
 
     /**
@@ -38,7 +35,8 @@ public final class Tables {
      * controller does not know that version either, the table is returned as it is.
      */
     public CompletableFuture<TablePlacement> withSchema(long tableId, int schemaVersion, Deadline deadline) {
-        return byId(tableId, deadline)
+        // The stages of a dropped table are still kept up, and they ask too.
+        return find(state -> Optional.ofNullable(state.tables().get(tableId)), noSuchId(tableId), deadline)
                 .thenCompose(known -> known.definition().schema().version() >= schemaVersion
                         ? CompletableFuture.completedFuture(known)
                         : cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
@@ -67,6 +65,10 @@ public final class Tables {
                             "The token's table has been dropped, or belongs to another cluster")
                     : cause;
         });
+    }
+
+    private static String noSuchId(long tableId) {
+        return "No table has ID " + tableId + "; it may have been dropped";
     }
 
     private CompletableFuture<TablePlacement> find(

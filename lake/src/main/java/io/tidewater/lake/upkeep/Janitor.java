@@ -1,5 +1,9 @@
 package io.tidewater.lake.upkeep;
 
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
@@ -20,7 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Deletes the objects of dropped tables. The running node with the lowest ID looks for them, as does one that drops.
+ * Erases dropped tables whose time is up, and deletes the objects of erased ones. The running node with the lowest ID looks
+ * for them, as does one that erases.
  */
 public final class Janitor implements AutoCloseable {
     private final NodeContext node;
@@ -59,6 +64,7 @@ public final class Janitor implements AutoCloseable {
 
     private long round() {
         if (asked.getAndSet(false) || isLowestNode()) {
+            eraseExpired();
             long notBeforeMillis = Threads.nowMillis() + settings.graceMillis();
             store.forEachPage(
                     Keys.DROPPED,
@@ -69,6 +75,21 @@ public final class Janitor implements AutoCloseable {
         }
         tables.entrySet().removeIf(table -> purge(table.getKey(), table.getValue()));
         return tables.isEmpty() ? settings.sweepIntervalMillis() : Math.clamp(settings.graceMillis() / 4, 50, 5_000);
+    }
+
+    private void eraseExpired() {
+        for (TablePlacement placement : cluster.state().tables().values()) {
+            TableDefinition table = placement.definition();
+            TableDefinition.Dropped dropped = table.dropped();
+            if (dropped != null
+                    && dropped.untilMillis() <= System.currentTimeMillis()
+                    && dropped.untilMillis() <= Clocks.agreedMillis(node.peers(), cluster)) {
+                // The revision keeps a table that has just been brought back from being erased.
+                Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+                Audit.run(Access.ALL, "erase table %s, which %s dropped, since its time is up".formatted(table.name(), dropped.by()),
+                        () -> deadline.await(cluster.dropTable(table.id(), table.revision(), deadline)));
+            }
+        }
     }
 
     /** Returns whether the table is finished with: a listing, a grace period after the last deletion, found nothing. */

@@ -45,7 +45,7 @@ public final class FakeCluster implements Cluster {
     }
 
     @Override
-    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+    public CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline) {
         throw unexpected();
     }
 

@@ -53,7 +53,7 @@ public final class ReadOnlyCluster implements Cluster {
     }
 
     @Override
-    public CompletableFuture<Void> dropTable(long tableId, Deadline deadline) {
+    public CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline) {
         throw new UnsupportedOperationException();
     }
 

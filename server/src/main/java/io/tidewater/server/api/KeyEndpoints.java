@@ -1,5 +1,6 @@
 package io.tidewater.server.api;
 
+import io.tidewater.spi.cluster.ClusterState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -58,7 +59,7 @@ public final class KeyEndpoints {
                 && grants.admin().isEmpty()) {
             throw Arguments.invalid("Give the key a right: name tables, or *, for read, write or admin");
         }
-        KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, deadline);
+        KeyRing.Issued issued = ring.create(arguments.text("principal"), grants, exchange.access(), deadline);
         exchange.setHeader("cache-control", "no-store");
         Json.send(exchange, 200, describe(issued.key()).put("key", issued.text()));
     }
@@ -74,7 +75,7 @@ public final class KeyEndpoints {
     private void revoke(Exchange exchange) throws IOException {
         exchange.access().require(Access.Right.ADMIN, "");
         Arguments arguments = Arguments.ofBody(exchange, "id");
-        ring.revoke(arguments.text("id"), arguments.deadline());
+        ring.revoke(arguments.text("id"), exchange.access(), arguments.deadline());
         Json.send(exchange, 200, Json.object().put("revoked", true));
     }
 
@@ -102,14 +103,14 @@ public final class KeyEndpoints {
                 .put("id", key.id())
                 .put("principal", key.principal())
                 .put("created_at", Instant.ofEpochMilli(key.createdMillis()).toString());
-        Map<Long, TablePlacement> tables = services.cluster().state().tables();
+        ClusterState state = services.cluster().state();
         for (Access.Right right : Access.Right.values()) {
             ArrayNode names = body.putArray(right.name().toLowerCase(Locale.ROOT));
             Set<Long> granted = key.grants().tablesWith(right);
             if (granted.contains(Grants.ALL_TABLES)) {
                 names.add(ALL_TABLES);
             }
-            tables.values().stream()
+            state.liveTables()
                     .filter(table -> granted.contains(table.definition().id()))
                     .map(table -> table.definition().name())
                     .sorted()

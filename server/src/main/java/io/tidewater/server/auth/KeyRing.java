@@ -1,5 +1,7 @@
 package io.tidewater.server.auth;
 
+import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.sql.Access;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
@@ -19,7 +21,6 @@ import org.slf4j.LoggerFactory;
 
 /** The cluster's API keys, as this node last heard them from the controller. Only changing them blocks. */
 public final class KeyRing {
-    private static final Logger LOG = LoggerFactory.getLogger(KeyRing.class);
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final String CREDENTIAL_PREFIX = "key/";
     private static final String TEXT_PREFIX = "tw_";
@@ -43,7 +44,7 @@ public final class KeyRing {
     }
 
     /** Returns once the key is in the store and every node that serves clients knows it. */
-    public Issued create(String principal, Grants grants, Deadline deadline) {
+    public Issued create(String principal, Grants grants, Access by, Deadline deadline) {
         if (!principal.matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}")) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
@@ -52,14 +53,12 @@ public final class KeyRing {
         String id = Secrets.randomHex(ID_BYTES);
         String text = TEXT_PREFIX + id + "_" + Secrets.random();
         ApiKey key = new ApiKey(ApiKey.FORMAT, id, principal, System.currentTimeMillis(), grants, KeyHashes.of(text));
-        control.putCredential(CREDENTIAL_PREFIX + id, JSON.valueToTree(key).toString(), deadline)
-                .join();
-        LOG.info("Key {} of {} is created", id, principal);
+        Audit.run(by, "create key %s of %s".formatted(id, principal), () -> control.putCredential(CREDENTIAL_PREFIX + id, JSON.valueToTree(key).toString(), deadline).join());
         return new Issued(key, text);
     }
 
     /** Returns once no node accepts the key. */
-    public void revoke(String id, Deadline deadline) {
+    public void revoke(String id, Access by, Deadline deadline) {
         long version = cluster().refresh(deadline).join().version();
         ApiKey key = find(id);
         if (key == null) {
@@ -68,8 +67,7 @@ public final class KeyRing {
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
-        control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join();
-        LOG.info("Key {} of {} is revoked", id, key.principal());
+        Audit.run(by, "revoke key %s of %s".formatted(id, key.principal()), () -> control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join());
     }
 
     /** Oldest first. */

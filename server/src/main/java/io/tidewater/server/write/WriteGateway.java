@@ -244,6 +244,8 @@ public final class WriteGateway implements RowWriter {
         try {
             cluster.requireLease();
             access.require(Access.Right.WRITE, table);
+            // The caller may have held the definition since before a drop.
+            cluster.state().liveTable(table.id());
             verifyProducer(request.producer(), request.sequence(), request.generation());
             boolean routed = request.hasProducer()
                     ? request.partition() == PartitionId.ofProducer(request.producer(), table.partitionCount())

@@ -65,7 +65,8 @@ public interface Cluster {
      */
     CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline);
 
-    CompletableFuture<Void> dropTable(long tableId, Deadline deadline);
+    /** Erases a table for good. If it is no longer at this revision, this fails as {@link #alterTable} does. */
+    CompletableFuture<Void> dropTable(long tableId, long revision, Deadline deadline);
 
     /**
      * Reports that these epochs' start records are on a quorum of their new replica sets. The report is repeated until

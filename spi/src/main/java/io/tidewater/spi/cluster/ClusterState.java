@@ -1,5 +1,6 @@
 package io.tidewater.spi.cluster;
 
+import java.util.stream.Stream;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
@@ -13,7 +14,7 @@ import java.util.function.Predicate;
  *
  * @param version rises with every change within an incarnation
  * @param incarnation rises with every restore from the store; 0 until this node has registered
- * @param tables by ID
+ * @param tables by ID, with the dropped ones that can still be brought back. Clients see only the {@link #liveTables}
  */
 public record ClusterState(
         long version, long incarnation, Map<String, Member> members, Map<Long, TablePlacement> tables) {
@@ -33,18 +34,35 @@ public record ClusterState(
                 table -> table.indexes().stream().anyMatch(index -> index.name().equalsIgnoreCase(name)));
     }
 
+    public Stream<TablePlacement> liveTables() {
+        return tables.values().stream().filter(table -> table.definition().isLive());
+    }
+
+    public Optional<TablePlacement> findLiveTable(long tableId) {
+        return Optional.ofNullable(tables.get(tableId)).filter(table -> table.definition().isLive());
+    }
+
     /** Fails with NOT_FOUND if the table has been dropped. */
+    public TablePlacement liveTable(long tableId) {
+        return findLiveTable(tableId).orElseThrow(() -> noSuchTable(tableId));
+    }
+
+    /** Fails with NOT_FOUND if the table has been erased. */
     public TablePlacement table(long tableId) {
         TablePlacement table = tables.get(tableId);
         if (table == null) {
-            throw new TidewaterException(
-                    ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+            throw noSuchTable(tableId);
         }
         return table;
     }
 
+    private static TidewaterException noSuchTable(long tableId) {
+        return new TidewaterException(
+                ErrorCode.NOT_FOUND, "No table has ID %d; it may have been dropped".formatted(tableId));
+    }
+
     private Optional<TablePlacement> find(Predicate<TableDefinition> wanted) {
-        return tables.values().stream()
+        return liveTables()
                 .filter(table -> wanted.test(table.definition()))
                 .findFirst();
     }

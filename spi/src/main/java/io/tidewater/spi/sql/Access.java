@@ -43,6 +43,11 @@ public interface Access {
         return "";
     }
 
+    /** The principal, as people know it. The admin key is admin, and so is everyone in a cluster without keys. */
+    default String who() {
+        return principal().isEmpty() ? "admin" : principal();
+    }
+
     private TidewaterException refusal(Right right, String subject) {
         requireValid();
         return new TidewaterException(

@@ -1,5 +1,6 @@
 package io.tidewater.spi.table;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Optional;
  * @param timeFieldId the TIMESTAMP, TIMESTAMPTZ or DATE column that orders history, or {@link #NO_FIELD}
  * @param keyFieldId the column that lookups go by, or {@link #NO_FIELD}
  * @param retentionMillis how long rows are kept, by the time column; 0 keeps them for ever
+ * @param dropped if not null, the table has no name and no client can reach it, but it keeps its logs, files and stages
  */
 public record TableDefinition(
         long id,
@@ -25,8 +27,26 @@ public record TableDefinition(
         int keyFieldId,
         long retentionMillis,
         List<ViewDefinition> views,
-        List<IndexDefinition> indexes) {
+        List<IndexDefinition> indexes,
+        @Nullable Dropped dropped) {
     public static final int NO_FIELD = 0;
+
+    /** The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}. */
+    public record Dropped(String by, long atMillis, long untilMillis) {}
+
+    public TableDefinition(long id, String name, long revision, int partitionCount, List<Schema> schemas, int timeFieldId,
+            int keyFieldId, long retentionMillis, List<ViewDefinition> views, List<IndexDefinition> indexes) {
+        this(id, name, revision, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, null);
+    }
+
+    /** The next revision, which null brings back. */
+    public TableDefinition withDropped(@Nullable Dropped value) {
+        return new TableDefinition(id, name, revision + 1, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, value);
+    }
+
+    public boolean isLive() {
+        return dropped == null;
+    }
 
     public Schema schema() {
         return schemas.getLast();

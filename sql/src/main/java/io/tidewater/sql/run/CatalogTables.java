@@ -1,5 +1,7 @@
 package io.tidewater.sql.run;
 
+import java.time.Instant;
+import java.util.Objects;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -16,7 +18,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** {@code system.tables} and {@code system.columns}. */
+/** {@code system.tables}, {@code system.dropped_tables} and {@code system.columns}. */
 final class CatalogTables {
     /** A column of a table or view. */
     record Described(String name, String type, boolean nullable) {}
@@ -35,6 +37,13 @@ final class CatalogTables {
                 "name TEXT, kind TEXT, table_name TEXT, table_id BIGINT, partitions INTEGER, schema_version INTEGER,"
                         + " time_column TEXT, key_column TEXT, retention_ms BIGINT, definition TEXT",
                 (access, _) -> names.all(access).stream().map(CatalogTables::tableRow));
+    }
+
+    SystemTable droppedTables() {
+        return new ComputedTable(
+                "dropped_tables",
+                "name TEXT, table_id BIGINT, partitions INTEGER, dropped_by TEXT, dropped_at TIMESTAMPTZ, kept_until TIMESTAMPTZ",
+                (access, _) -> names.dropped(access).map(CatalogTables::droppedRow));
     }
 
     SystemTable columns() {
@@ -88,6 +97,12 @@ final class CatalogTables {
                 table.keyColumn().map(Column::name).orElse(null),
                 table.retentionMillis() == 0 ? null : table.retentionMillis(),
                 entry.kind() == ObjectKind.VIEW ? entry.view().sql() : indexedColumn(entry));
+    }
+
+    private static List<@Nullable Object> droppedRow(TableDefinition table) {
+        TableDefinition.Dropped dropped = Objects.requireNonNull(table.dropped());
+        return Arrays.asList(table.name(), table.id(), table.partitionCount(), dropped.by(),
+                Instant.ofEpochMilli(dropped.atMillis()), Instant.ofEpochMilli(dropped.untilMillis()));
     }
 
     private static @Nullable String indexedColumn(Entry entry) {

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs each kind of statement, with this node as its coordinator. */
 public final class Coordinator implements SqlService, AutoCloseable {
     public static final List<Setting<?>> SETTINGS = Stream.concat(
-                    Admission.SETTINGS.stream(), Stream.of(Selects.SMALL_TABLE_ROWS))
+                    Admission.SETTINGS.stream(), Stream.of(Ddl.UNDROP_TIME, Selects.SMALL_TABLE_ROWS))
             .toList();
 
     private static final int MAX_SQL_CHARS = 1 << 20;
@@ -71,11 +71,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
         catalogTables = new CatalogTables(names, views);
         systemTables = new SystemTables(Stream.concat(
                         otherSystemTables.stream(),
-                        Stream.of(log.table(), catalogTables.tables(), catalogTables.columns()))
+                        Stream.of(log.table(), catalogTables.tables(), catalogTables.droppedTables(), catalogTables.columns()))
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);
-        ddl = new Ddl(cluster, readers.cuts(), names, parser, views);
+        ddl = new Ddl(cluster, readers.cuts(), names, parser, views, node.settings());
     }
 
     @Override

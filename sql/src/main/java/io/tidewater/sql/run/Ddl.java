@@ -1,5 +1,8 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.node.Setting;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -24,6 +27,9 @@ import java.util.function.Supplier;
 
 /** Carries out CREATE, ALTER and DROP through the controller. */
 final class Ddl {
+    static final Setting<Long> UNDROP_TIME = Setting.millis(
+            "catalog.undrop_time", "7d", "How long a table that is dropped through this node can be brought back; 0s erases it at once.");
+
     /** Each lost race means that some other change has won, so this many can be made to one table at once. */
     private static final int MAX_ATTEMPTS = 32;
 
@@ -35,8 +41,10 @@ final class Ddl {
     private final Names names;
     private final Parser parser;
     private final ViewCompiler views;
+    private final long undropMillis;
 
-    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views) {
+    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views, Settings settings) {
+        this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
         this.cuts = cuts;
         this.names = names;
@@ -45,6 +53,10 @@ final class Ddl {
     }
 
     void run(Command.Definition command, RunningQuery query) {
+        Audit.run(query.access(), query.sql(), () -> runUntilJudged(command, query));
+    }
+
+    private void runUntilJudged(Command.Definition command, RunningQuery query) {
         for (int attempt = 1; ; attempt++) {
             long version = names.refresh(query.deadline()).version();
             try {
@@ -98,6 +110,8 @@ final class Ddl {
             case Command.AlterTable alter -> alter(alter, query);
             case Command.Drop drop ->
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
+            case Command.Undrop(String name) -> undrop(dropped(name, query).getFirst(), query);
+            case Command.Purge(String name) -> dropped(name, query).forEach(table -> erase(table, query));
         }
     }
 
@@ -144,9 +158,35 @@ final class Ddl {
         } else if (drop.restrict()
                 && !(table.views().isEmpty() && table.indexes().isEmpty())) {
             throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
+        } else if (drop.purge() || undropMillis == 0) {
+            erase(table, query);
         } else {
-            query.await(cluster.dropTable(table.id(), query.deadline()));
+            long nowMillis = System.currentTimeMillis();
+            replace(table.withDropped(new TableDefinition.Dropped(query.access().who(), nowMillis, nowMillis + undropMillis)), query);
         }
+    }
+
+    private void undrop(TableDefinition table, RunningQuery query) {
+        Names.entries(table).flatMap(entry -> names.findKnown(entry.name()).stream()).findFirst().ifPresent(taken -> {
+            throw SqlErrors.invalid(
+                    "A %s named %s has been made since the drop; rename or drop it first", Names.label(taken.kind()), taken.name());
+        });
+        replace(table.withDropped(null), query);
+    }
+
+    /** At least one, and the latest first. */
+    private List<TableDefinition> dropped(String name, RunningQuery query) {
+        List<TableDefinition> found = names.dropped(query.access()).filter(table -> table.name().equalsIgnoreCase(name)).toList();
+        if (found.isEmpty()) {
+            query.access().require(Access.Right.ADMIN, name);
+            throw new TidewaterException(
+                    ErrorCode.NOT_FOUND, "No dropped table named \"%s\" is kept; see system.dropped_tables".formatted(name));
+        }
+        return found;
+    }
+
+    private void erase(TableDefinition table, RunningQuery query) {
+        query.await(cluster.dropTable(table.id(), table.revision(), query.deadline()));
     }
 
     private void replace(TableDefinition table, RunningQuery query) {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import java.util.Objects;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -80,12 +81,20 @@ final class Names {
 
     /** By name, all that the caller may read. */
     List<Entry> all(Access access) {
-        return registered(cluster.state()).tables().values().stream()
+        return registered(cluster.state()).liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> access.allows(Access.Right.READ, table))
                 .flatMap(Names::entries)
                 .sorted(Comparator.comparing(Entry::name, String.CASE_INSENSITIVE_ORDER))
                 .toList();
+    }
+
+    /** The dropped tables that the caller may bring back, the latest first. */
+    Stream<TableDefinition> dropped(Access access) {
+        return registered(cluster.state()).tables().values().stream()
+                .map(TablePlacement::definition)
+                .filter(table -> !table.isLive() && access.allows(Access.Right.ADMIN, table))
+                .sorted(Comparator.comparingLong(table -> -Objects.requireNonNull(table.dropped()).atMillis()));
     }
 
     TidewaterException notFound(String name, Access access) {
@@ -128,7 +137,7 @@ final class Names {
                 .findFirst();
     }
 
-    private static Stream<Entry> entries(TableDefinition table) {
+    static Stream<Entry> entries(TableDefinition table) {
         return Stream.concat(
                 Stream.of(new Entry(ObjectKind.TABLE, table.name(), table)),
                 Stream.concat(

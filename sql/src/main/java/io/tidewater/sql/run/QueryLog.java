@@ -46,7 +46,8 @@ final class QueryLog implements AutoCloseable {
             long elapsedMicros,
             long rows,
             @Nullable String error,
-            @Nullable String waitedFor) {}
+            @Nullable String waitedFor,
+            String principal) {}
 
     record Summaries(String nodeId, List<Summary> queries) {}
 
@@ -123,7 +124,7 @@ final class QueryLog implements AutoCloseable {
         return new ComputedTable(
                 "queries",
                 "query_id TEXT, node_id TEXT, state TEXT, sql TEXT, tables TEXT[], started_at TIMESTAMPTZ,"
-                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT, waited_for TEXT",
+                        + " elapsed_ms DOUBLE, rows BIGINT, error TEXT, waited_for TEXT, principal TEXT",
                 this::rows);
     }
 
@@ -154,7 +155,7 @@ final class QueryLog implements AutoCloseable {
                                 query.elapsedMicros() / 1e3,
                                 query.rows(),
                                 query.error(),
-                                query.waitedFor())));
+                                query.waitedFor(), query.principal())));
     }
 
     /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
@@ -227,7 +228,7 @@ final class QueryLog implements AutoCloseable {
                 query.elapsedMicros(),
                 query.rows(),
                 failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()),
-                query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe());
+                query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(), query.access().who());
     }
 
     private static String shorten(String text) {

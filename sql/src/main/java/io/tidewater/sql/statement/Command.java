@@ -67,11 +67,27 @@ public sealed interface Command {
         }
     }
 
-    /** With {@code restrict}, a table that has views or indexes stays. */
-    record Drop(ObjectKind kind, String name, boolean ifExists, boolean restrict) implements Definition {
+    /** With {@code restrict}, a table that has views or indexes stays. With {@code purge}, it cannot be brought back. */
+    record Drop(ObjectKind kind, String name, boolean ifExists, boolean restrict, boolean purge) implements Definition {
         @Override
         public String tag() {
             return kind == ObjectKind.INDEX ? "DROP INDEX" : "DROP " + kind.words();
+        }
+    }
+
+    /** Brings back the table that was last dropped under this name. */
+    record Undrop(String name) implements Definition {
+        @Override
+        public String tag() {
+            return "UNDROP TABLE";
+        }
+    }
+
+    /** Erases all dropped tables of this name, and never a live one. */
+    record Purge(String name) implements Definition {
+        @Override
+        public String tag() {
+            return "PURGE TABLE";
         }
     }
 

@@ -63,6 +63,11 @@ public final class CommandParser {
             case "CREATE" -> create();
             case "ALTER" -> ended(alter());
             case "DROP" -> ended(drop());
+            case "UNDROP", "PURGE" -> {
+                tokens.expect("TABLE");
+                String name = tableName(path());
+                yield ended(keyword.equals("UNDROP") ? new Command.Undrop(name) : new Command.Purge(name));
+            }
             case "SHOW" -> {
                 tokens.expect("TABLES");
                 yield ended(new Command.ShowTables());
@@ -86,7 +91,7 @@ public final class CommandParser {
             default ->
                 throw tokens.errorAt(
                         first,
-                        "A statement starts with SELECT, INSERT, CREATE, ALTER, DROP, EXPLAIN, SHOW, DESCRIBE or CANCEL");
+                        "A statement starts with SELECT, INSERT, CREATE, ALTER, DROP, UNDROP, PURGE, EXPLAIN, SHOW, DESCRIBE or CANCEL");
         };
     }
 
@@ -255,7 +260,8 @@ public final class CommandParser {
         }
         boolean ifExists = tokens.accept("IF EXISTS");
         String name = tableName(path());
-        return new Command.Drop(kind, name, ifExists, !tokens.accept("CASCADE") && tokens.accept("RESTRICT"));
+        boolean restrict = !tokens.accept("CASCADE") && tokens.accept("RESTRICT");
+        return new Command.Drop(kind, name, ifExists, restrict, kind == ObjectKind.TABLE && tokens.accept("PURGE"));
     }
 
     private List<String> path() {
