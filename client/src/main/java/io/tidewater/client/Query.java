@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** One SQL statement and how to run it. It never changes: each method returns a copy. */
 public final class Query {
     /** Errs toward "may change something", which only costs a retry. */
-    private static final String[] CHANGES = {"insert", "create", "alter", "drop", "undrop", "purge", "delete", "update"};
+    private static final String[] CHANGES = {"insert", "create", "alter", "drop", "undrop", "purge", "delete", "update"
+    };
 
     private final String sql;
     private final List<@Nullable Object> params;

@@ -51,7 +51,8 @@ final class FilesTable implements SystemTable {
 
     @Override
     public Stream<List<@Nullable Object>> rows(Access access, Deadline deadline) {
-        return cluster.state().liveTables()
+        return cluster.state()
+                .liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> access.allows(Access.Right.READ, table))
                 .sorted(Comparator.comparing(TableDefinition::name))

@@ -1,8 +1,5 @@
 package io.tidewater.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.ByteArrayOutputStream;
-import java.io.PrintStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,7 +172,9 @@ class KeysTest {
         assertThat(sql(ADMIN, "FROM system.dropped_tables").ok().toString()).contains("olga");
         sql(owner, "UNDROP TABLE audited").ok();
         expect(true, sql(reader, "FROM audited"));
-        assertThat(sql(ADMIN, "SELECT principal FROM system.queries WHERE sql = 'UNDROP TABLE audited' ORDER BY 1").ok().get("rows"))
+        assertThat(sql(ADMIN, "SELECT principal FROM system.queries WHERE sql = 'UNDROP TABLE audited' ORDER BY 1")
+                        .ok()
+                        .get("rows"))
                 .hasToString("[[\"olga\"],[\"rita\"]]");
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,9 @@ class UndropTest {
     void aTableComesBackWithRowsThatWereNotDurableAndAllThatHungOnIt() {
         createWithStages("notes");
         String token = write("notes", "replicated").ok().get("token").asText();
-        String id = rows("SELECT table_id::TEXT FROM system.tables WHERE name = 'notes'").at("/0/0").asText();
+        String id = rows("SELECT table_id::TEXT FROM system.tables WHERE name = 'notes'")
+                .at("/0/0")
+                .asText();
 
         cluster.sql(0, "DROP TABLE notes");
 
@@ -42,11 +43,14 @@ class UndropTest {
             fail("FROM " + name, 404, "NOT_FOUND");
         }
         cluster.write(1, "notes", "table_id=" + id, "{\"id\":2}").error(404, "NOT_FOUND");
-        cluster.post(2, "/v1/wait", Map.of("tokens", token, "stage", "replicated")).error(400, "INVALID_TOKEN");
+        cluster.post(2, "/v1/wait", Map.of("tokens", token, "stage", "replicated"))
+                .error(400, "INVALID_TOKEN");
         for (String listing : List.of("tables", "columns", "partitions", "watermarks")) {
             assertThat(rows("FROM system." + listing).toString()).doesNotContain("notes");
         }
-        assertThat(rows("SELECT dropped_by, date_diff('day', dropped_at, kept_until) FROM system.dropped_tables WHERE name = 'notes'"))
+        assertThat(
+                        rows(
+                                "SELECT dropped_by, date_diff('day', dropped_at, kept_until) FROM system.dropped_tables WHERE name = 'notes'"))
                 .hasToString("[[\"admin\",7]]");
 
         cluster.sql(1, "UNDROP TABLE notes");
@@ -80,20 +84,24 @@ class UndropTest {
         for (String node : List.of("n1", "n2", "n3")) {
             PathUtils.deleteDirectory(directory.resolve(node));
         }
-        IntStream.range(0, 3).forEach(node -> cluster.start(node, node == 2 ? Map.of("catalog.undrop_time", "1ms") : Map.of()));
+        IntStream.range(0, 3)
+                .forEach(node -> cluster.start(node, node == 2 ? Map.of("catalog.undrop_time", "1ms") : Map.of()));
         IntStream.range(0, 3).forEach(cluster::awaitServing);
 
         cluster.sql(1, "UNDROP TABLE bills");
         assertWhole("bills", token);
 
         cluster.sql(2, "DROP TABLE bills");
-        InProcessCluster.eventually(() -> rows("FROM system.dropped_tables WHERE name = 'bills'").isEmpty());
+        InProcessCluster.eventually(
+                () -> rows("FROM system.dropped_tables WHERE name = 'bills'").isEmpty());
         fail("UNDROP TABLE bills", 404, "NOT_FOUND");
     }
 
     private static void createWithStages(String table) {
         cluster.sql(0, "CREATE TABLE %s (id BIGINT, note TEXT) WITH (partitions = 2)".formatted(table));
-        cluster.sql(0, "CREATE MATERIALIZED VIEW %s_count AS SELECT id, count(*) AS n FROM %<s GROUP BY id".formatted(table));
+        cluster.sql(
+                0,
+                "CREATE MATERIALIZED VIEW %s_count AS SELECT id, count(*) AS n FROM %<s GROUP BY id".formatted(table));
         cluster.sql(0, "CREATE SEARCH INDEX %s_text ON %<s (note)".formatted(table));
     }
 
@@ -102,7 +110,8 @@ class UndropTest {
         for (String stage : List.of("durable", "view:%s_count".formatted(table), "index:%s_text".formatted(table))) {
             cluster.post(2, "/v1/wait", Map.of("tokens", token, "stage", stage)).ok();
         }
-        assertThat(rows("SELECT id FROM %s WHERE matches(note, 'fuse')".formatted(table))).hasToString("[[1]]");
+        assertThat(rows("SELECT id FROM %s WHERE matches(note, 'fuse')".formatted(table)))
+                .hasToString("[[1]]");
         assertThat(rows("FROM %s_count".formatted(table))).hasToString("[[1,1]]");
     }
 

@@ -21,6 +21,9 @@ import java.util.random.RandomGenerator;
  * @param loseReply the fraction of requests that are applied, and then have their connection dropped
  * @param applyLate the fraction of requests that have their connection dropped, and are applied up to 3 s later
  * @param ignoreConditions whether writes are applied whatever their If-Match and If-None-Match say
+ * @param refuseQuotedEtags whether a write's If-Match fails when its ETag is in quotes
+ * @param requireMd5OnDelete whether DeleteObjects needs Content-MD5
+ * @param requireChecksumOnPut whether objects and parts need Content-MD5 or another checksum, as under Object Lock
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record Faults(
@@ -32,8 +35,11 @@ public record Faults(
         @JsonProperty("down") boolean down,
         @JsonProperty("lose_reply") double loseReply,
         @JsonProperty("apply_late") double applyLate,
-        @JsonProperty("ignore_conditions") boolean ignoreConditions) {
-    public static final Faults NONE = new Faults(0, 0, 0, 0, 0, false, 0, 0, false);
+        @JsonProperty("ignore_conditions") boolean ignoreConditions,
+        @JsonProperty("refuse_quoted_etags") boolean refuseQuotedEtags,
+        @JsonProperty("require_md5_on_delete") boolean requireMd5OnDelete,
+        @JsonProperty("require_checksum_on_put") boolean requireChecksumOnPut) {
+    public static final Faults NONE = new Faults(0, 0, 0, 0, 0, false, 0, 0, false, false, false, false);
 
     private static final ObjectMapper JSON = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final double STANDARD_NORMAL_P99 = 2.3263;

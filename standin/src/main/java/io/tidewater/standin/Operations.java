@@ -54,6 +54,7 @@ final class Operations {
         if (request.header("x-amz-copy-source") != null) {
             throw S3Error.notImplemented("copying");
         }
+        requireChecksum(request, payload);
         // The parameter x-id only repeats the name of the call.
         String call = request.query().keySet().stream()
                 .filter(name -> !name.equals("x-id"))
@@ -123,7 +124,26 @@ final class Operations {
         };
     }
 
+    private void requireChecksum(Request request, Payload payload) {
+        if (faults.get().requireMd5OnDelete()
+                && request.query().containsKey("delete")
+                && request.header("Content-MD5") == null) {
+            throw new S3Error(400, "InvalidRequest", "This request needs the header Content-MD5");
+        }
+        if (faults.get().requireChecksumOnPut()
+                && request.method().equals("PUT")
+                && !request.key().isEmpty()
+                && !payload.hasChecksum()) {
+            throw new S3Error(
+                    400, "InvalidRequest", "A PUT under Object Lock needs the header Content-MD5 or x-amz-checksum-");
+        }
+    }
+
     private Condition conditionOf(Request request) {
+        if (faults.get().refuseQuotedEtags()
+                && String.valueOf(request.header("If-Match")).startsWith("\"")) {
+            throw S3Error.preconditionFailed();
+        }
         return faults.get().ignoreConditions() ? new Condition(null, null) : Condition.of(request);
     }
 

@@ -47,7 +47,7 @@ final class Payload {
         OutputStream digesting = out;
         for (var checksum : CHECKSUMS.entrySet()) {
             String name = checksum.getKey();
-            if (request.header(name) != null || name.equalsIgnoreCase(request.header("x-amz-trailer"))) {
+            if (has(name)) {
                 MessageDigest digest = checksum.getValue().get();
                 digests.put(name, digest);
                 digesting = new DigestOutputStream(digesting, digest);
@@ -67,6 +67,14 @@ final class Payload {
         ByteArrayOutputStream content = new ByteArrayOutputStream();
         decode(content, MAX_DOCUMENT_BYTES);
         return content.toByteArray();
+    }
+
+    boolean hasChecksum() {
+        return CHECKSUMS.keySet().stream().anyMatch(this::has);
+    }
+
+    private boolean has(String checksum) {
+        return request.header(checksum) != null || checksum.equalsIgnoreCase(request.header("x-amz-trailer"));
     }
 
     private void decode(OutputStream out, long limitBytes) throws IOException {

@@ -47,7 +47,7 @@ final class Edits {
             case Command.CreateTable(TableDefinition table) -> planner.placeTable(table);
             case Command.AlterTable(TableDefinition table) ->
                 Objects.requireNonNull(draft.tables().get(table.id())).redefine(table);
-            case Command.DropTable(long tableId, _) -> draft.tables().remove(tableId);
+            case Command.DropTable(long tableId, long _) -> draft.tables().remove(tableId);
             case Command.SetCredential credential -> draft.setCredentials(credential.applyTo(draft.credentials()));
         }
     }
@@ -86,7 +86,10 @@ final class Edits {
         }
         return current.definition().revision() == revision
                 ? null
-                : Problem.of(ErrorCode.UNAVAILABLE, "Table %s was changed meanwhile; try again".formatted(current.definition().name()))
+                : Problem.of(
+                                ErrorCode.UNAVAILABLE,
+                                "Table %s was changed meanwhile; try again"
+                                        .formatted(current.definition().name()))
                         .withRetryAfterMillis(0);
     }
 

@@ -59,7 +59,7 @@ public record ClusterRecord(
         switch (pending == null ? null : pending.edit()) {
             case Command.CreateTable(TableDefinition table) -> tables.put(table.id(), table);
             case Command.AlterTable(TableDefinition table) -> tables.put(table.id(), table);
-            case Command.DropTable(long tableId, _) -> {
+            case Command.DropTable(long tableId, long _) -> {
                 tables.remove(tableId);
                 dropped = List.of(tableId);
             }

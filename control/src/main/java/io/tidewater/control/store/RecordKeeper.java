@@ -254,7 +254,8 @@ public final class RecordKeeper {
             switch (edit) {
                 case Command.CreateTable(TableDefinition table) -> define(table, incarnation);
                 case Command.AlterTable(TableDefinition table) -> define(table, incarnation);
-                case Command.DropTable(long tableId, _) -> tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
+                case Command.DropTable(long tableId, long _) ->
+                    tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
                 case Command.SetCredential _ -> {}
             }
             return null;

@@ -25,8 +25,8 @@ public final class Keys {
     private static final String PARQUET = ".parquet";
     private static final String CHECKPOINT = ".checkpoint";
     private static final Pattern PLAIN_NAME = Pattern.compile("[\\w.-]{1,64}");
-    private static final Pattern VERSIONED =
-            Pattern.compile("tables/\\p{XDigit}{16}/(metadata|data|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
+    private static final Pattern VERSIONED = Pattern.compile(
+            "tables/\\p{XDigit}{16}/(metadata|data|data/\\p{XDigit}{2}|state)/\\p{XDigit}{12}-\\p{XDigit}{16}[^/]+");
 
     private Keys() {}
 
@@ -82,10 +82,14 @@ public final class Keys {
         return table(tableId) + "state/" + stem(basis, nonce) + ".deltas";
     }
 
-    /** Iceberg's manifests have no place for a file's level and writer, so its name carries them. */
+    /**
+     * Iceberg's manifests have no place for a file's level and writer, so its name carries them. Stores limit the requests to each
+     * range of keys, and names that only rise would all fall in the last, so files are spread over 256 folders.
+     */
     public static String dataFile(long tableId, long basis, long nonce, int level, String writer) {
         String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
-        return table(tableId) + "data/" + stem(basis, nonce) + "-" + level + "-" + plainWriter + PARQUET;
+        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + "-" + level + "-"
+                + plainWriter + PARQUET;
     }
 
     public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {

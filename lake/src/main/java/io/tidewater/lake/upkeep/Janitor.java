@@ -1,9 +1,5 @@
 package io.tidewater.lake.upkeep;
 
-import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.Audit;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.NodeCatalog;
 import io.tidewater.lake.catalog.TableStore;
@@ -11,8 +7,12 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.Member;
+import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Audit;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
@@ -86,7 +86,9 @@ public final class Janitor implements AutoCloseable {
                     && dropped.untilMillis() <= Clocks.agreedMillis(node.peers(), cluster)) {
                 // The revision keeps a table that has just been brought back from being erased.
                 Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
-                Audit.run(Access.ALL, "erase table %s, which %s dropped, since its time is up".formatted(table.name(), dropped.by()),
+                Audit.run(
+                        Access.ALL,
+                        "erase table %s, which %s dropped, since its time is up".formatted(table.name(), dropped.by()),
                         () -> deadline.await(cluster.dropTable(table.id(), table.revision(), deadline)));
             }
         }

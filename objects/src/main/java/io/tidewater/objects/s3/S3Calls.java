@@ -14,8 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -27,9 +26,11 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
+import software.amazon.awssdk.services.sts.model.StsException;
 
 /** Single attempts at S3's calls. Each returns a definite answer, or throws {@link AttemptFailure}. */
 final class S3Calls implements AutoCloseable {
@@ -45,9 +46,10 @@ final class S3Calls implements AutoCloseable {
     private final URI endpoint;
     private final String bucket;
     private final String prefix;
+    private final Habits habits = new Habits();
 
     /** Everything is given outright, so the SDK reads no profile and asks no metadata service. */
-    S3Calls(URI endpoint, Settings settings) {
+    S3Calls(URI endpoint, Settings settings, AwsCredentialsProvider credentials) {
         this.endpoint = endpoint;
         bucket = settings.get(StoreSettings.BUCKET);
         prefix = settings.get(StoreSettings.PREFIX);
@@ -55,8 +57,9 @@ final class S3Calls implements AutoCloseable {
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
                 .region(Region.of(settings.get(StoreSettings.REGION)))
-                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(
-                        settings.get(StoreSettings.ACCESS_KEY), settings.get(StoreSettings.SECRET_KEY))))
+                .credentialsProvider(credentials)
+                // Some stores want Content-MD5 on DeleteObjects, and know none of the newer checksums.
+                .addPlugin(LegacyMd5Plugin.create())
                 .defaultsMode(DefaultsMode.LEGACY)
                 // Over HTTP the signature covers a body, and over HTTPS the connection does.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
@@ -116,20 +119,31 @@ final class S3Calls implements AutoCloseable {
     }
 
     String put(String key, RequestBody body) {
-        return call(() -> s3.putObject(request -> request.bucket(bucket).key(prefix + key), body)
-                .eTag());
+        return call(() -> putObject(key, body, null, null));
     }
 
     Optional<String> putIf(String key, RequestBody body, @Nullable String etag) {
         return unless(
                 CONDITION_UNMET,
-                () -> s3.putObject(
+                () -> etag == null
+                        ? putObject(key, body, null, "*")
+                        : habits.ifMatch(
+                                etag,
+                                () -> get(key, null).map(Versioned::etag),
+                                spelling -> putObject(key, body, spelling, null)));
+    }
+
+    private String putObject(String key, RequestBody body, @Nullable String ifMatch, @Nullable String ifNoneMatch) {
+        return habits.upload(
+                        body,
+                        md5 -> s3.putObject(
                                 request -> request.bucket(bucket)
                                         .key(prefix + key)
-                                        .ifMatch(etag)
-                                        .ifNoneMatch(etag == null ? "*" : null),
-                                body)
-                        .eTag());
+                                        .ifMatch(ifMatch)
+                                        .ifNoneMatch(ifNoneMatch)
+                                        .contentMD5(md5),
+                                body))
+                .eTag();
     }
 
     List<Entry> list(String keyPrefix, String startAfter) {
@@ -170,12 +184,15 @@ final class S3Calls implements AutoCloseable {
 
     /** This and the calls below are empty if the store no longer knows the upload. */
     Optional<CompletedPart> uploadPart(String key, String uploadId, int number, RequestBody body) {
-        return ofUpload(() -> s3.uploadPart(
-                        request -> request.bucket(bucket)
-                                .key(prefix + key)
-                                .uploadId(uploadId)
-                                .partNumber(number),
-                        body))
+        return ofUpload(() -> habits.upload(
+                        body,
+                        md5 -> s3.uploadPart(
+                                request -> request.bucket(bucket)
+                                        .key(prefix + key)
+                                        .uploadId(uploadId)
+                                        .partNumber(number)
+                                        .contentMD5(md5),
+                                body)))
                 .map(reply -> CompletedPart.builder()
                         .partNumber(number)
                         .eTag(reply.eTag())
@@ -217,7 +234,8 @@ final class S3Calls implements AutoCloseable {
             }
             String detail =
                     e.awsErrorDetails() == null ? "" : e.awsErrorDetails().errorMessage();
-            throw new AttemptFailure(kindOf(e), "%d %s: %s".formatted(e.statusCode(), codeOf(e), detail), e);
+            String source = e instanceof StsException ? "the token service answered " : "";
+            throw new AttemptFailure(kindOf(e), "%s%d %s: %s".formatted(source, e.statusCode(), codeOf(e), detail), e);
         } catch (SdkException | IllegalStateException e) {
             // The HTTP client throws IllegalStateException when its pool was closed or a lease was cancelled.
             throw new AttemptFailure(

@@ -12,24 +12,24 @@ import java.util.concurrent.atomic.LongAdder;
 /** Owns the connections and the policy of each endpoint in {@code store.url}. Making one sends no request. */
 public final class StoreClient implements AutoCloseable {
     private final List<S3ObjectStore> endpoints = new ArrayList<>();
+    private final StoreCredentials credentials;
     private final ObjectStore store;
 
     public StoreClient(Settings settings, Metrics metrics) {
         List<URI> urls = settings.get(StoreSettings.URL);
         int maxRequests = settings.get(StoreSettings.MAX_REQUESTS);
         long timeoutMillis = settings.get(StoreSettings.ATTEMPT_TIMEOUT);
-        if (urls.isEmpty()
-                || settings.get(StoreSettings.ACCESS_KEY).isEmpty()
-                || settings.get(StoreSettings.SECRET_KEY).isEmpty()) {
-            throw new IllegalArgumentException("Set store.url, store.access_key and store.secret_key");
+        if (urls.isEmpty()) {
+            throw new IllegalArgumentException("Set store.url");
         }
         if (maxRequests == 0 || timeoutMillis == 0) {
             throw new IllegalArgumentException("Settings store.max_requests and store.attempt_timeout cannot be 0");
         }
+        credentials = new StoreCredentials(settings);
         LongAdder read = metrics.counter("store_read_bytes_total", "Bytes read from the store");
         LongAdder written = metrics.counter("store_written_bytes_total", "Bytes written to the store");
         for (URI url : urls) {
-            S3Calls calls = new S3Calls(url, settings);
+            S3Calls calls = new S3Calls(url, settings, credentials.provider());
             String labels = urls.size() == 1 ? "" : "{endpoint=\"" + endpoints.size() + "\"}";
             StorePolicy policy = new StorePolicy(maxRequests, timeoutMillis, calls::probe, metrics, labels);
             endpoints.add(new S3ObjectStore(calls, policy, read, written, ObjectStore.Priority.URGENT));
@@ -47,5 +47,6 @@ public final class StoreClient implements AutoCloseable {
             endpoint.policy().close();
             endpoint.calls().close();
         }
+        credentials.close();
     }
 }

@@ -4,6 +4,7 @@ import io.tidewater.spi.node.Setting;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /** Where the object store is, and how hard it may be driven. */
 public final class StoreSettings {
@@ -28,6 +29,20 @@ public final class StoreSettings {
             Setting.text("store.region", "us-east-1", "The region that requests are signed for.");
     public static final Setting<String> ACCESS_KEY = Setting.text("store.access_key", "", "The store's access key.");
     public static final Setting<String> SECRET_KEY = Setting.text("store.secret_key", "", "The store's secret key.");
+    public static final Setting<String> SESSION_TOKEN =
+            Setting.text("store.session_token", "", "The token that goes with temporary keys.");
+    static final Setting<StoreCredentials.Source> CREDENTIALS = new Setting<>(
+            "store.credentials",
+            "keys",
+            "Where credentials come from: keys, profile, web_identity, container or instance. No other source is tried.",
+            StoreCredentials.Source::named);
+    static final Setting<String> ROLE_ARN =
+            Setting.text("store.role_arn", "", "A role to assume with those credentials.");
+    static final Setting<Optional<URI>> STS_URL = new Setting<>(
+            "store.sts_url",
+            "",
+            "The token service for a role or a web identity, such as https://sts.us-east-1.amazonaws.com.",
+            text -> text.isEmpty() ? Optional.empty() : Optional.of(endpoint(text)));
     public static final Setting<Integer> MAX_REQUESTS = Setting.count(
             "store.max_requests", 64, "The most requests that a node has in flight. Throttling lowers it for a time.");
     public static final Setting<Long> ATTEMPT_TIMEOUT = Setting.millis(
@@ -35,8 +50,19 @@ public final class StoreSettings {
             "5s",
             "How long a first attempt may take, plus a second for each MB. It doubles after each timeout.");
 
-    public static final List<Setting<?>> ALL =
-            List.of(URL, BUCKET, PREFIX, REGION, ACCESS_KEY, SECRET_KEY, MAX_REQUESTS, ATTEMPT_TIMEOUT);
+    public static final List<Setting<?>> ALL = List.of(
+            URL,
+            BUCKET,
+            PREFIX,
+            REGION,
+            ACCESS_KEY,
+            SECRET_KEY,
+            SESSION_TOKEN,
+            CREDENTIALS,
+            ROLE_ARN,
+            STS_URL,
+            MAX_REQUESTS,
+            ATTEMPT_TIMEOUT);
 
     private StoreSettings() {}
 

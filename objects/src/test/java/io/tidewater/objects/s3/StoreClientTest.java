@@ -71,6 +71,26 @@ class StoreClientTest {
     }
 
     @Test
+    void worksWithTheHabitsOfOtherStores() throws IOException {
+        server.setFaults(Faults.parse(
+                "{\"refuse_quoted_etags\": true, \"require_md5_on_delete\": true, \"require_checksum_on_put\": true}"));
+        String first = store.putIf("pointer", bytes("1"), null, later()).orElseThrow();
+        store.putIf("pointer", bytes("2"), first, later()).orElseThrow();
+        for (ObjectStore client : List.of(store, connect(Map.of()))) {
+            assertThat(client.putIf("pointer", bytes("x"), first, later())).isEmpty();
+        }
+        assertThat(store.get("pointer", later()).orElseThrow().bytes()).isEqualTo(bytes("2"));
+
+        byte[] content = random(33 << 20);
+        connect(Map.of()).putFile("parts", Files.write(directory.resolve("large"), content), later());
+        assertThat(Arrays.equals(store.get("parts", later()).orElseThrow().bytes(), content))
+                .isTrue();
+
+        store.delete(List.of("pointer", "parts"), later());
+        assertThat(keys(store)).isEmpty();
+    }
+
+    @Test
     void conditionalPutIsSentOnceAndItsLostReplyIsUnknown() {
         String first = store.putIf("pointer", bytes("1"), null, later()).orElseThrow();
         assertThat(store.putIf("pointer", bytes("x"), null, later())).isEmpty();

@@ -91,7 +91,9 @@ public final class IcebergEndpoints {
     private ObjectNode tables(Exchange exchange) {
         ObjectNode body = Json.object();
         ArrayNode identifiers = body.putArray("identifiers");
-        services.cluster().state().liveTables()
+        services.cluster()
+                .state()
+                .liveTables()
                 .map(table -> table.definition().name())
                 .filter(name -> exchange.access().allows(Access.Right.READ, name))
                 .sorted()

@@ -1,6 +1,5 @@
 package io.tidewater.server.api;
 
-import io.tidewater.spi.cluster.ClusterState;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,13 +13,12 @@ import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
 import io.tidewater.server.service.Services;
-import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.sql.Access;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 
 /** Creates, lists and revokes API keys. All three need the admin right on all tables. */

@@ -1,7 +1,5 @@
 package io.tidewater.server.auth;
 
-import io.tidewater.spi.sql.Audit;
-import io.tidewater.spi.sql.Access;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.ControlPart;
@@ -10,14 +8,14 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Records;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Audit;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The cluster's API keys, as this node last heard them from the controller. Only changing them blocks. */
 public final class KeyRing {
@@ -53,7 +51,12 @@ public final class KeyRing {
         String id = Secrets.randomHex(ID_BYTES);
         String text = TEXT_PREFIX + id + "_" + Secrets.random();
         ApiKey key = new ApiKey(ApiKey.FORMAT, id, principal, System.currentTimeMillis(), grants, KeyHashes.of(text));
-        Audit.run(by, "create key %s of %s".formatted(id, principal), () -> control.putCredential(CREDENTIAL_PREFIX + id, JSON.valueToTree(key).toString(), deadline).join());
+        Audit.run(
+                by,
+                "create key %s of %s".formatted(id, principal),
+                () -> control.putCredential(
+                                CREDENTIAL_PREFIX + id, JSON.valueToTree(key).toString(), deadline)
+                        .join());
         return new Issued(key, text);
     }
 
@@ -67,7 +70,10 @@ public final class KeyRing {
             // What was given may be a whole key, so it is not repeated.
             throw new TidewaterException(ErrorCode.NOT_FOUND, "No key has this ID; it may be revoked already");
         }
-        Audit.run(by, "revoke key %s of %s".formatted(id, key.principal()), () -> control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join());
+        Audit.run(
+                by,
+                "revoke key %s of %s".formatted(id, key.principal()),
+                () -> control.removeCredential(CREDENTIAL_PREFIX + id, deadline).join());
     }
 
     /** Oldest first. */

@@ -90,7 +90,8 @@ public final class NativeEndpoints {
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {
-        TablePlacement table = services.cluster().state().findLiveTable(request.tableId()).orElse(null);
+        TablePlacement table =
+                services.cluster().state().findLiveTable(request.tableId()).orElse(null);
         if (table == null) {
             // Writing once the controller has answered could put this batch behind a later one, so the client asks
             // again.

@@ -42,7 +42,9 @@ public final class ConsoleOverview {
         Arguments arguments = Arguments.ofBody(exchange, "table");
         String wanted = arguments.text("table");
         Deadline deadline = arguments.deadline();
-        List<TableDefinition> tables = services.cluster().state().liveTables()
+        List<TableDefinition> tables = services.cluster()
+                .state()
+                .liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> exchange.access().allows(Access.Right.READ, table))
                 .sorted(Comparator.comparing(TableDefinition::name))

@@ -187,7 +187,8 @@ public final class ClusterTables {
     }
 
     private Stream<TablePlacement> readable(Access access) {
-        return cluster.state().liveTables()
+        return cluster.state()
+                .liveTables()
                 .filter(table -> access.allows(Access.Right.READ, table.definition()))
                 .sorted(Comparator.comparing(table -> table.definition().name()));
     }

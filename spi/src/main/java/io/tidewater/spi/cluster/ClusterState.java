@@ -1,12 +1,12 @@
 package io.tidewater.spi.cluster;
 
-import java.util.stream.Stream;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * An immutable picture of the controller's decisions. Parts that have not changed are shared with the previous one,
@@ -39,7 +39,8 @@ public record ClusterState(
     }
 
     public Optional<TablePlacement> findLiveTable(long tableId) {
-        return Optional.ofNullable(tables.get(tableId)).filter(table -> table.definition().isLive());
+        return Optional.ofNullable(tables.get(tableId))
+                .filter(table -> table.definition().isLive());
     }
 
     /** Fails with NOT_FOUND if the table has been dropped. */
@@ -62,8 +63,6 @@ public record ClusterState(
     }
 
     private Optional<TablePlacement> find(Predicate<TableDefinition> wanted) {
-        return liveTables()
-                .filter(table -> wanted.test(table.definition()))
-                .findFirst();
+        return liveTables().filter(table -> wanted.test(table.definition())).findFirst();
     }
 }

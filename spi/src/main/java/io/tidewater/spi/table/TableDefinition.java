@@ -1,10 +1,10 @@
 package io.tidewater.spi.table;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table with all that hangs on it.
@@ -34,14 +34,45 @@ public record TableDefinition(
     /** The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}. */
     public record Dropped(String by, long atMillis, long untilMillis) {}
 
-    public TableDefinition(long id, String name, long revision, int partitionCount, List<Schema> schemas, int timeFieldId,
-            int keyFieldId, long retentionMillis, List<ViewDefinition> views, List<IndexDefinition> indexes) {
-        this(id, name, revision, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, null);
+    public TableDefinition(
+            long id,
+            String name,
+            long revision,
+            int partitionCount,
+            List<Schema> schemas,
+            int timeFieldId,
+            int keyFieldId,
+            long retentionMillis,
+            List<ViewDefinition> views,
+            List<IndexDefinition> indexes) {
+        this(
+                id,
+                name,
+                revision,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                null);
     }
 
     /** The next revision, which null brings back. */
     public TableDefinition withDropped(@Nullable Dropped value) {
-        return new TableDefinition(id, name, revision + 1, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, value);
+        return new TableDefinition(
+                id,
+                name,
+                revision + 1,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                value);
     }
 
     public boolean isLive() {

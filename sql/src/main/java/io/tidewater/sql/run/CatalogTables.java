@@ -1,7 +1,5 @@
 package io.tidewater.sql.run;
 
-import java.time.Instant;
-import java.util.Objects;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -11,10 +9,12 @@ import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command.ObjectKind;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,8 +101,13 @@ final class CatalogTables {
 
     private static List<@Nullable Object> droppedRow(TableDefinition table) {
         TableDefinition.Dropped dropped = Objects.requireNonNull(table.dropped());
-        return Arrays.asList(table.name(), table.id(), table.partitionCount(), dropped.by(),
-                Instant.ofEpochMilli(dropped.atMillis()), Instant.ofEpochMilli(dropped.untilMillis()));
+        return Arrays.asList(
+                table.name(),
+                table.id(),
+                table.partitionCount(),
+                dropped.by(),
+                Instant.ofEpochMilli(dropped.atMillis()),
+                Instant.ofEpochMilli(dropped.untilMillis()));
     }
 
     private static @Nullable String indexedColumn(Entry entry) {

@@ -71,7 +71,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
         catalogTables = new CatalogTables(names, views);
         systemTables = new SystemTables(Stream.concat(
                         otherSystemTables.stream(),
-                        Stream.of(log.table(), catalogTables.tables(), catalogTables.droppedTables(), catalogTables.columns()))
+                        Stream.of(
+                                log.table(),
+                                catalogTables.tables(),
+                                catalogTables.droppedTables(),
+                                catalogTables.columns()))
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);

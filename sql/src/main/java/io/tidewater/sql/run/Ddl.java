@@ -1,14 +1,14 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.sql.Audit;
-import io.tidewater.spi.node.Settings;
-import io.tidewater.spi.node.Setting;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.Setting;
+import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.stage.Cuts;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
@@ -28,7 +28,9 @@ import java.util.function.Supplier;
 /** Carries out CREATE, ALTER and DROP through the controller. */
 final class Ddl {
     static final Setting<Long> UNDROP_TIME = Setting.millis(
-            "catalog.undrop_time", "7d", "How long a table that is dropped through this node can be brought back; 0s erases it at once.");
+            "catalog.undrop_time",
+            "7d",
+            "How long a table that is dropped through this node can be brought back; 0s erases it at once.");
 
     /** Each lost race means that some other change has won, so this many can be made to one table at once. */
     private static final int MAX_ATTEMPTS = 32;
@@ -162,25 +164,35 @@ final class Ddl {
             erase(table, query);
         } else {
             long nowMillis = System.currentTimeMillis();
-            replace(table.withDropped(new TableDefinition.Dropped(query.access().who(), nowMillis, nowMillis + undropMillis)), query);
+            replace(
+                    table.withDropped(
+                            new TableDefinition.Dropped(query.access().who(), nowMillis, nowMillis + undropMillis)),
+                    query);
         }
     }
 
     private void undrop(TableDefinition table, RunningQuery query) {
-        Names.entries(table).flatMap(entry -> names.findKnown(entry.name()).stream()).findFirst().ifPresent(taken -> {
-            throw SqlErrors.invalid(
-                    "A %s named %s has been made since the drop; rename or drop it first", Names.label(taken.kind()), taken.name());
-        });
+        Names.entries(table)
+                .flatMap(entry -> names.findKnown(entry.name()).stream())
+                .findFirst()
+                .ifPresent(taken -> {
+                    throw SqlErrors.invalid(
+                            "A %s named %s has been made since the drop; rename or drop it first",
+                            Names.label(taken.kind()), taken.name());
+                });
         replace(table.withDropped(null), query);
     }
 
     /** At least one, and the latest first. */
     private List<TableDefinition> dropped(String name, RunningQuery query) {
-        List<TableDefinition> found = names.dropped(query.access()).filter(table -> table.name().equalsIgnoreCase(name)).toList();
+        List<TableDefinition> found = names.dropped(query.access())
+                .filter(table -> table.name().equalsIgnoreCase(name))
+                .toList();
         if (found.isEmpty()) {
             query.access().require(Access.Right.ADMIN, name);
             throw new TidewaterException(
-                    ErrorCode.NOT_FOUND, "No dropped table named \"%s\" is kept; see system.dropped_tables".formatted(name));
+                    ErrorCode.NOT_FOUND,
+                    "No dropped table named \"%s\" is kept; see system.dropped_tables".formatted(name));
         }
         return found;
     }

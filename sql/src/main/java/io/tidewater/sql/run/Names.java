@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import java.util.Objects;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -17,6 +16,7 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -81,7 +81,8 @@ final class Names {
 
     /** By name, all that the caller may read. */
     List<Entry> all(Access access) {
-        return registered(cluster.state()).liveTables()
+        return registered(cluster.state())
+                .liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> access.allows(Access.Right.READ, table))
                 .flatMap(Names::entries)
@@ -94,7 +95,8 @@ final class Names {
         return registered(cluster.state()).tables().values().stream()
                 .map(TablePlacement::definition)
                 .filter(table -> !table.isLive() && access.allows(Access.Right.ADMIN, table))
-                .sorted(Comparator.comparingLong(table -> -Objects.requireNonNull(table.dropped()).atMillis()));
+                .sorted(Comparator.comparingLong(
+                        table -> -Objects.requireNonNull(table.dropped()).atMillis()));
     }
 
     TidewaterException notFound(String name, Access access) {

@@ -155,7 +155,8 @@ final class QueryLog implements AutoCloseable {
                                 query.elapsedMicros() / 1e3,
                                 query.rows(),
                                 query.error(),
-                                query.waitedFor(), query.principal())));
+                                query.waitedFor(),
+                                query.principal())));
     }
 
     /** A statement's text and errors can hold values of its tables, whose names may have passed to others since. */
@@ -228,7 +229,8 @@ final class QueryLog implements AutoCloseable {
                 query.elapsedMicros(),
                 query.rows(),
                 failure == null ? null : shorten(failure.code() + ": " + failure.getMessage()),
-                query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(), query.access().who());
+                query.elapsedMicros() < SLOW_MICROS ? null : query.longestWait().describe(),
+                query.access().who());
     }
 
     private static String shorten(String text) {

@@ -295,7 +295,9 @@ final class Backend {
 
     private List<TableDefinition> readableTables() {
         Access access = session.access();
-        return services.cluster().state().liveTables()
+        return services.cluster()
+                .state()
+                .liveTables()
                 .map(TablePlacement::definition)
                 .filter(table -> access.allows(Access.Right.READ, table))
                 .toList();
