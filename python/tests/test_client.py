@@ -1,4 +1,5 @@
 import decimal
+import signal
 
 import pandas
 import pyarrow
@@ -110,6 +111,45 @@ def test_parameters_keep_their_values(client, table):
     found = client.query(f"SELECT raw, ts FROM {table} WHERE wh > $1 AND raw = $2", [decimal.Decimal("499.5"), raw])
 
     assert found.to_dicts() == [{"raw": raw, "ts": noon}]
+
+
+def test_a_list_is_a_parameter_and_a_decimal_is_a_number(client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT, note TEXT) WITH (key = 'id')")
+    client.query(f"INSERT INTO {table} VALUES (1, 'a'), (2, 'b'), (3, 'c')")
+
+    def ids(condition, values):
+        return client.query(f"SELECT id FROM {table} WHERE {condition} ORDER BY id", [values]).arrow["id"].to_pylist()
+
+    assert ids("id = ANY($1)", [1, 3]) == ids("id IN $1", pandas.Series([1, 3]).to_numpy()) == [1, 3]
+    assert ids("note NOT IN ($1)", ("a", "it's")) == ids("list_contains($1, id)", {2, 3}) == [2, 3]
+    assert ids("id IN $1", []) == []
+    exact = decimal.Decimal("12345678901234567890.0000000001")
+    assert client.query("SELECT $1 AS n", [exact]).to_dicts() == [{"n": exact}]
+
+
+def test_rows_that_are_too_many_for_a_batch_are_split_in_order(client, table):
+    client.query(f"CREATE TABLE {table} (id INTEGER, note TEXT)")
+    notes = ["n" * 100_000] * 400
+    producer = client.producer(table)
+
+    ack = producer.write(pyarrow.table({"id": range(400), "note": notes}))
+    with pytest.raises(TidewaterError, match="INVALID_ROW") as refused:
+        producer.write(
+            [{"id": number if number < 799 else "x", "note": note} for number, note in enumerate(notes, 400)]
+        )
+
+    assert (ack.sequence, refused.value.outcome, refused.value.rows_written) == (1, "partly_written", 200)
+    assert client.query(f"SELECT id FROM {table} ORDER BY _position").arrow["id"].to_pylist() == list(range(600))
+
+
+def test_a_read_leaves_a_frozen_node(cluster, client):
+    client.query("SELECT 1")
+    cluster.kill("n1", signal.SIGSTOP)
+    try:
+        assert client.query("SELECT 1 AS n", timeout=30).to_dicts() == [{"n": 1}]
+    finally:
+        cluster.kill("n1", signal.SIGCONT)
+    cluster.restore()
 
 
 def test_a_follower_resumes_with_each_row_once(client, table):

@@ -1,6 +1,7 @@
 """Queries, waits and watermarks."""
 
 import json
+import re
 import uuid
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
@@ -19,6 +20,9 @@ if TYPE_CHECKING:
     import pandas
 
 Tokens: TypeAlias = str | Ack | Iterable[str | Ack]
+
+# Errs toward "may change something", which only costs a retry.
+_CHANGES = re.compile(r"\b(insert|create|alter|drop|undrop|delete|update)\b", re.IGNORECASE)
 
 
 @dataclass(frozen=True)
@@ -69,11 +73,10 @@ class Client:
         stale_ok: bool = False,
         timeout: float | None = None,
     ) -> Result:
-        """Runs one statement. It is not repeated once it may have taken effect, since it could be an INSERT."""
-        body = to_json(
+        """Runs one statement. A read is retried on any node, and any other only if it has had no effect."""
+        options = to_json(
             {
                 "sql": sql,
-                "params": [to_parameter(value) for value in params],
                 "after": _texts(after),
                 "at": _texts(at),
                 "since": _texts(since),
@@ -82,10 +85,12 @@ class Client:
                 "format": "arrow",
             }
         )
+        body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
+        only_reads = not _CHANGES.search(sql)
         response = retry(
-            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body),
+            lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=only_reads),
             timeout or self._timeout,
-            lambda error: error.outcome in (None, "not_written") and error.code != "TIMEOUT",
+            lambda error: only_reads or (error.outcome in (None, "not_written") and error.code != "TIMEOUT"),
         )
         if response.headers["Content-Type"] == "application/json":
             write = json.loads(response.data)

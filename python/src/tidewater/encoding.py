@@ -5,7 +5,7 @@ import datetime
 import decimal
 import json
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow
@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     import pandas
 
 Rows: TypeAlias = "Iterable[Mapping[str, Any]] | pandas.DataFrame | pyarrow.Table | pyarrow.RecordBatch"
+Sliceable: TypeAlias = "list[Mapping[str, Any]] | pyarrow.Table | pyarrow.RecordBatch"
 
 
 def _plain(value: object) -> object:
@@ -32,24 +33,32 @@ def to_json(value: object) -> bytes:
     return json.dumps(value, default=_plain, separators=(",", ":")).encode()
 
 
-def to_parameter(value: object) -> object:
-    """A value as SQL reads it, where that differs from how a write does."""
+def to_parameter(value: object) -> str:
+    """The JSON of a value as SQL reads it, which may differ from how a write does."""
     if isinstance(value, bytes | bytearray | memoryview):
-        return "".join(f"\\x{byte:02X}" for byte in bytes(value))
-    if isinstance(value, decimal.Decimal):
-        return format(value, "f")
-    if getattr(getattr(value, "dtype", None), "kind", "") == "M":  # NumPy's times, whose item() may be a number
-        return str(value)
-    return value
+        value = "".join(f"\\x{byte:02X}" for byte in bytes(value))
+    elif isinstance(value, decimal.Decimal) and value.is_finite():
+        return format(value, "f")  # A number with every digit, which json.dumps cannot write.
+    elif isinstance(value, Collection) and not isinstance(value, str | Mapping) and getattr(value, "ndim", None) != 0:
+        return f"[{','.join(to_parameter(element) for element in value)}]"
+    elif getattr(getattr(value, "dtype", None), "kind", "") == "M":  # NumPy's times, whose item() may be a number
+        value = str(value)
+    return to_json(value).decode()
 
 
-def encode_rows(rows: Rows) -> tuple[bytes, str]:
-    """Returns a write's body and its content type."""
+def to_sequence(rows: Rows) -> Sliceable:
     if hasattr(rows, "to_parquet"):
-        rows = pyarrow.Table.from_pandas(rows, preserve_index=False)
+        return pyarrow.Table.from_pandas(rows, preserve_index=False)
     if isinstance(rows, pyarrow.Table | pyarrow.RecordBatch):
-        sink = pyarrow.BufferOutputStream()
-        with pyarrow.ipc.new_stream(sink, rows.schema) as writer:
-            writer.write(rows)
-        return sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream"
-    return to_json([rows] if isinstance(rows, Mapping) else list(rows)), "application/json"
+        return rows
+    return [rows] if isinstance(rows, Mapping) else list(rows)
+
+
+def encode_rows(rows: Sliceable) -> tuple[bytes, str]:
+    """Returns a write's body and its content type."""
+    if isinstance(rows, list):
+        return to_json(rows), "application/json"
+    sink = pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write(rows)
+    return sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream"

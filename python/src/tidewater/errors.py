@@ -10,8 +10,10 @@ class TidewaterError(Exception):
         super().__init__(f"{code}: {message}")
         self.code = code
         self.message = message
-        #: For a write: "not_written", "unknown" or "written".
+        #: For a write: "not_written", "unknown" or "written", or "partly_written" if it was split.
         self.outcome: str | None = details.get("outcome")
+        #: For a write that was split: how many of its first rows are written, before the batch that failed.
+        self.rows_written = 0
         self.retry_after_ms: int | None = details.get("retry_after_ms")
         self.level: str | None = details.get("level")
         self.token: str | None = details.get("token")

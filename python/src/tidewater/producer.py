@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
 
-from tidewater.encoding import Rows, encode_rows
+from tidewater.encoding import Rows, Sliceable, encode_rows, to_sequence
 from tidewater.errors import TidewaterError
 from tidewater.transport import Transport, attempt_seconds, retry
 
@@ -13,6 +13,7 @@ Level: TypeAlias = Literal["accepted", "replicated", "durable"]
 
 # A partition can compare a retry with this many of a producer's latest batches.
 _REMEMBERED_BATCHES = 32
+_MAX_BODY_BYTES = 64 << 20
 _NEVER_USED_SEQUENCE = 2**63 - 1
 
 
@@ -56,27 +57,26 @@ class Producer:
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
 
+        Rows that are too many for one batch are split into several, in order, and the last one's Ack covers them all.
         If this raises an error whose outcome is "unknown", call `settle` before anything else.
         """
-        if self._uncertain:
-            raise RuntimeError("The last write's outcome is unknown; call settle() first")
-        if len(self._held) >= _REMEMBERED_BATCHES - 1:
-            self.flush()
-        batch = _Batch(self.next_sequence, *encode_rows(rows))
-        try:
-            ack = self._send_after_held(batch, level)
-        except BaseException as error:
-            if isinstance(error, TidewaterError) and error.outcome == "written" and error.level != "accepted":
-                self._note_written(batch, None)
-            elif batch.may_be_written:
-                self._uncertain = batch
-                if isinstance(error, TidewaterError):
-                    error.outcome = "unknown"
-            elif isinstance(error, TidewaterError):
-                error.outcome = "not_written"
-            raise
-        self._note_written(batch, ack.token if ack.level == "accepted" else None)
-        return ack
+        parts = [to_sequence(rows)]
+        rows_written = 0
+        while True:
+            part = parts.pop()
+            try:
+                ack = self._write_batch(part, level)
+            except TidewaterError as error:
+                if error.code == "TOO_LARGE" and error.outcome == "not_written" and len(part) > 1:
+                    parts += [part[len(part) // 2 :], part[: len(part) // 2]]
+                    continue
+                error.rows_written = rows_written + (len(part) if error.outcome == "written" else 0)
+                if (error.outcome == "not_written" and rows_written) or (error.outcome == "written" and parts):
+                    error.outcome = "partly_written"
+                raise
+            rows_written += len(part)
+            if not parts:
+                return ack
 
     def settle(self) -> Ack | None:
         """Gives the final word on a write whose outcome was unknown: its acknowledgment, or None if it is not there."""
@@ -114,6 +114,29 @@ class Producer:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         self.flush()
+
+    def _write_batch(self, rows: Sliceable, level: Level) -> Ack:
+        if self._uncertain:
+            raise RuntimeError("The last write's outcome is unknown; call settle() first")
+        if len(self._held) >= _REMEMBERED_BATCHES - 1:
+            self.flush()
+        batch = _Batch(self.next_sequence, *encode_rows(rows))
+        if len(batch.body) > _MAX_BODY_BYTES:
+            raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
+        try:
+            ack = self._send_after_held(batch, level)
+        except BaseException as error:
+            if isinstance(error, TidewaterError) and error.outcome == "written" and error.level != "accepted":
+                self._note_written(batch, None)
+            elif batch.may_be_written:
+                self._uncertain = batch
+                if isinstance(error, TidewaterError):
+                    error.outcome = "unknown"
+            elif isinstance(error, TidewaterError):
+                error.outcome = "not_written"
+            raise
+        self._note_written(batch, ack.token if ack.level == "accepted" else None)
+        return ack
 
     def _note_written(self, batch: _Batch, accepted_token: str | None) -> None:
         self.next_sequence = batch.sequence + 1

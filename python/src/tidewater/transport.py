@@ -3,8 +3,10 @@
 import json
 import random
 import ssl
+import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future, wait
 from os import PathLike, fspath
 from typing import Any, TypeVar
 from urllib.parse import urlencode
@@ -18,8 +20,10 @@ T = TypeVar("T")
 
 # Past a call's own timeout, how long a node is given to say what became of it.
 _ANSWER_GRACE_SECONDS = 2.0
-# A call that is safe to repeat gives up on one node after this long, in case that node is paused.
+# A call that is safe to repeat and should be quick is made afresh after this long.
 _ATTEMPT_SECONDS = 5.0
+# While an answer is awaited, its node is asked this often whether it lives, and has this long to say so.
+_PROBE_SECONDS = 1.0
 
 
 class Transport:
@@ -39,19 +43,24 @@ class Transport:
         body: bytes | None = None,
         content_type: str = "application/json",
         query: Mapping[str, object] | None = None,
+        repeatable: bool = True,
     ) -> urllib3.BaseHTTPResponse:
-        """Makes one attempt."""
+        """Makes one attempt. If it is repeatable, it ends as soon as its node is found frozen."""
         base = self._urls[self._current]
-        try:
-            response = self._pool.request(
+
+        def request() -> urllib3.BaseHTTPResponse:
+            return self._pool.request(
                 "GET" if body is None else "POST",
                 f"{base}{path}?{urlencode({**(query or {}), 'timeout_ms': max(1, round(seconds * 1000))})}",
                 body=body,
                 headers={**self._headers, "Content-Type": content_type},
                 timeout=urllib3.Timeout(connect=2.0, read=seconds + _ANSWER_GRACE_SECONDS),
             )
+
+        try:
+            response = self._while_alive(base, request) if repeatable and len(self._urls) > 1 else request()
         except urllib3.exceptions.HTTPError as error:
-            self._move_on()
+            self._move_on(base)
             if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
                 raise TidewaterError(
                     "UNAUTHENTICATED", f"TLS with {base} failed: {error}", outcome="not_written"
@@ -61,7 +70,7 @@ class Transport:
         if response.status == 200:
             return response
         if response.status >= 500:
-            self._move_on()
+            self._move_on(base)
         if response.headers.get("Content-Type") != "application/json":
             raise TidewaterError("UNAVAILABLE", f"{base} answered with status {response.status}", outcome="unknown")
         raise TidewaterError(**json.loads(response.data)["error"])
@@ -71,8 +80,33 @@ class Transport:
         encoded = None if body is None else to_json(body)
         return json.loads(retry(lambda left: self.send(path, attempt_seconds(left), encoded), seconds).data)
 
-    def _move_on(self) -> None:
-        self._current = (self._current + 1) % len(self._urls)
+    def _while_alive(self, base: str, request: Callable[[], T]) -> T:
+        """Waits for a slow answer, but not for a node that answers nothing."""
+        answer: Future[T] = Future()
+
+        def run() -> None:
+            try:
+                answer.set_result(request())
+            except Exception as error:
+                answer.set_exception(error)
+
+        # An executor's thread would hold up the program's exit while it waits for the frozen node.
+        threading.Thread(target=run, daemon=True).start()
+        while not wait([answer], _PROBE_SECONDS).done:
+            try:
+                self._pool.request("GET", f"{base}/health", timeout=_PROBE_SECONDS)
+            except urllib3.exceptions.TimeoutError as error:
+                if not answer.done():
+                    # The probe's own error could pass for proof that the request was never sent.
+                    raise urllib3.exceptions.HTTPError("the node has stopped answering") from error
+            except urllib3.exceptions.HTTPError:
+                continue  # A node that is gone breaks the request's own connection too.
+        return answer.result()
+
+    def _move_on(self, failed: str) -> None:
+        """Threads that fail on one node together move on once."""
+        if self._urls[self._current] == failed:
+            self._current = (self._current + 1) % len(self._urls)
 
 
 def attempt_seconds(seconds_left: float) -> float:
