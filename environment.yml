@@ -3,6 +3,7 @@ channels:
   - conda-forge
 dependencies:
   - python=3.13
+  - asyncpg
   - biome=2.4
   - hatchling
   - minio-server
@@ -15,4 +16,5 @@ dependencies:
   - ruff
   - selenium
   - shellcheck
+  - sqlalchemy
   - urllib3

@@ -1,13 +1,17 @@
-"""The PostgreSQL port, through psycopg and psql."""
+"""The PostgreSQL port, through psycopg, psql, SQLAlchemy and asyncpg."""
 
+import asyncio
 import datetime as dt
 import subprocess
 import uuid
 from collections.abc import Iterator
 from decimal import Decimal
 
+import asyncpg
+import pandas
 import psycopg
 import pytest
+import sqlalchemy
 from conftest import Cluster
 
 VALUES = {
@@ -201,3 +205,32 @@ def test_a_time_zone_at_login_is_refused_unless_it_is_utc(connection, monkeypatc
         psycopg.connect(connection.info.dsn)
     monkeypatch.setenv("PGTZ", "UTC")
     psycopg.connect(connection.info.dsn).close()
+
+
+def test_sqlalchemy_reflects_a_table_and_pandas_reads_it(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (id BIGINT NOT NULL, price DECIMAL(10, 2), ts TIMESTAMP)")
+    connection.execute(f"INSERT INTO {table} VALUES (1, 2.5, '2027-01-05')")
+    engine = sqlalchemy.create_engine(url_of(cluster).replace(":", "+psycopg:", 1), poolclass=sqlalchemy.NullPool)
+
+    reflected = sqlalchemy.Table(table, sqlalchemy.MetaData(), autoload_with=engine)
+
+    assert [(column.name, str(column.type), column.nullable) for column in reflected.columns] == [
+        ("id", "BIGINT", False),
+        ("price", "NUMERIC(10, 2)", True),
+        ("ts", "TIMESTAMP", True),
+    ]
+    assert pandas.read_sql_table(table, engine).values.tolist() == [[1, 2.5, dt.datetime(2027, 1, 5)]]
+
+
+def test_an_asyncpg_pool_takes_arrays(cluster, connection, table):
+    connection.execute(f"CREATE TABLE {table} (id BIGINT)")
+    connection.execute(f"INSERT INTO {table} VALUES (1), (2), (3)")
+
+    async def totals() -> list[int]:
+        async with asyncpg.create_pool(url_of(cluster), min_size=1, max_size=1) as pool:
+            return [
+                await pool.fetchval(f"SELECT sum(id) FROM {table} WHERE {condition}", [1, 3])
+                for condition in ("id = ANY($1)", "id <> ALL($1::bigint[])", "id IN (SELECT unnest($1::int[]))")
+            ]
+
+    assert asyncio.run(totals()) == [4, 2, 4]

@@ -105,6 +105,16 @@ class MainJobTest {
         assertThat(exitCode).as(story.toString()).isZero();
     }
 
+    @Test
+    void frequentReadsAreRightOverEveryInterface() throws IOException {
+        TestCluster.Result result = cluster.command(
+                "bench-reads native literal http postgres postgres_unnamed postgres_simple --read lookup,view --producers 3 --readers 6 --warmup 0 --seconds 1"
+                        .split(" "));
+
+        assertThat(lastLineOf(result, 0).get("per_s").asLong()).isPositive();
+        assertThat(result.out().lines()).hasSize(12);
+    }
+
     private CompletableFuture<TestCluster.Result> bench(String... arguments) {
         String[] command = Stream.concat(Stream.of("bench", "--scale", "0.004"), Stream.of(arguments))
                 .toArray(String[]::new);

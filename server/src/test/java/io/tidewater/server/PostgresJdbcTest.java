@@ -395,6 +395,49 @@ class PostgresJdbcTest {
         assertThat(run("SELECT count(*) FROM pg_catalog.pg_views")).containsExactly("0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"prepareThreshold=0", "prepareThreshold=-1"})
+    void aDateMeansMidnightInItsZone(String mode) throws SQLException {
+        String table = "zoned_" + Math.abs(mode.hashCode() % 1_000_000);
+        run("CREATE TABLE %s (z TIMESTAMPTZ); INSERT INTO %<s VALUES ('2027-01-04 23:00:00Z')".formatted(table));
+        try (Connection own = open(0, mode);
+                PreparedStatement read = own.prepareStatement("SELECT count(*) FROM %s WHERE z = ?".formatted(table))) {
+            read.setDate(
+                    1,
+                    new java.sql.Date(Instant.parse("2027-01-05T12:00:00Z").toEpochMilli()),
+                    Calendar.getInstance(TimeZone.getTimeZone("GMT+01:00")));
+
+            assertThat(rows(read.executeQuery())).containsExactly("1");
+        }
+    }
+
+    @Test
+    void theKeywordsBeyondTheStandardAreListed() throws SQLException {
+        assertThat(connection.getMetaData().getSQLKeywords().split(","))
+                .contains("qualify", "ilike")
+                .doesNotContain("select");
+    }
+
+    @Test
+    void aQueryThatIsSentAgainSeesNewColumnsAndSettings() throws SQLException {
+        run("CREATE TABLE resent (a INTEGER); INSERT INTO resent VALUES (1)");
+        String sql = "SELECT * FROM resent WHERE a = ?";
+        try (Connection own = open(0, "prepareThreshold=0");
+                PreparedStatement before = own.prepareStatement(sql);
+                PreparedStatement after = own.prepareStatement(sql);
+                PreparedStatement setting = own.prepareStatement("SELECT current_setting('application_name'), ?")) {
+            assertThat(before.getMetaData().getColumnCount()).isOne();
+            run("ALTER TABLE resent ADD COLUMN b INTEGER");
+            assertThat(after.getMetaData().getColumnCount()).isEqualTo(2);
+
+            setting.setInt(1, 1);
+            for (String name : List.of("first", "second")) {
+                run(own, "SET application_name = " + name);
+                assertThat(rows(setting.executeQuery())).containsExactly(name + "|1");
+            }
+        }
+    }
+
     private void awaitRunning(String pattern, int count) {
         String sql = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.queries%'"
                 + " AND sql LIKE '" + pattern + "' ESCAPE '\\'";

@@ -17,6 +17,8 @@ import io.tidewater.server.http.Arguments;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.http.Json;
+import io.tidewater.server.postgres.session.Unrolled;
+import io.tidewater.server.postgres.wire.PostgresException;
 import io.tidewater.server.service.Services;
 import io.tidewater.spi.sql.PageResult;
 import io.tidewater.spi.sql.QueryResult;
@@ -25,6 +27,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +49,13 @@ public final class SqlEndpoint {
         Arguments arguments = Arguments.ofBody(
                 exchange, "sql", "params", "after", "at", "since", "follow", "stale_ok", "level", "format");
         List<@Nullable Object> params = new ArrayList<>();
-        arguments.list("params").forEach(value -> params.add(parameter(value)));
+        arguments.list("params").forEach(value -> params.add(value.isArray() ? elements(value) : parameter(value)));
         Deadline deadline = arguments.deadline();
         RowFormat format = formatOf(exchange, arguments);
+        Unrolled statement = unroll(arguments.text("sql"), params);
         QueryRequest request = new QueryRequest(
-                arguments.text("sql"),
-                params,
+                statement.sql(),
+                statement.values(),
                 arguments.tokens("after"),
                 arguments.tokens("at"),
                 arguments.flag("stale_ok"),
@@ -123,13 +127,31 @@ public final class SqlEndpoint {
                 .orElseThrow(() -> Arguments.invalid("'format' must be json, csv or arrow"));
     }
 
+    private static Unrolled unroll(String sql, List<@Nullable Object> params) {
+        try {
+            return Unrolled.isFlat(List.of(), params)
+                    ? new Unrolled(sql, List.of(), params, Set.of())
+                    : Unrolled.of(sql, List.of(), params);
+        } catch (PostgresException e) {
+            throw new TidewaterException(ErrorCode.INVALID_SQL, e.text(), e);
+        }
+    }
+
+    private static List<@Nullable Object> elements(JsonNode array) {
+        List<@Nullable Object> elements = new ArrayList<>();
+        array.forEach(element -> elements.add(parameter(element)));
+        return elements;
+    }
+
     private static @Nullable Object parameter(JsonNode value) {
         return switch (value.getNodeType()) {
             case NULL -> null;
             case BOOLEAN -> value.booleanValue();
             case STRING -> TextValues.asParameter(Arguments.whole(value.textValue()));
             case NUMBER -> value.numberValue();
-            default -> throw Arguments.invalid("A parameter must be null, true, false, a number or a string");
+            default ->
+                throw Arguments.invalid(
+                        "A parameter must be null, true, false, a number, a string, or an array of those");
         };
     }
 }

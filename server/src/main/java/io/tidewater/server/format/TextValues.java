@@ -81,7 +81,11 @@ public final class TextValues {
 
     /** A parameter's value, marked if it is the text of a time with an offset that SQL would drop. */
     public static @Nullable Object asParameter(@Nullable Object value) {
-        if (!(value instanceof String text) || text.length() < 18 || text.charAt(4) != '-' || text.endsWith("Z")) {
+        if (!(value instanceof String text)
+                || text.length() < 18
+                || text.charAt(4) != '-'
+                || text.endsWith("Z")
+                || !hasSignAfterDate(text)) {
             return value;
         }
         Matcher parts = WITH_OFFSET.matcher(text);
@@ -98,6 +102,10 @@ public final class TextValues {
         } catch (IllegalArgumentException | DateTimeException _) {
             return text;
         }
+    }
+
+    private static boolean hasSignAfterDate(String text) {
+        return Math.max(text.lastIndexOf('+'), text.lastIndexOf('-')) >= "2027-01-05".length();
     }
 
     private static String infinity(long sign) {

@@ -103,7 +103,7 @@ public final class CatalogRewriter {
     }
 
     private static boolean isFunction(String name) {
-        return Definitions.FUNCTIONS.containsKey(name) || name.equals("current_setting");
+        return Definitions.FUNCTIONS.containsKey(name) || name.equals("current_setting") || name.equals("set_config");
     }
 
     private String translate(String sql) {
@@ -136,9 +136,15 @@ public final class CatalogRewriter {
         if (function.equals("current_setting")) {
             return setting(arguments);
         }
+        if (function.equals("set_config")) {
+            return unchangedSetting(arguments);
+        }
         String expanded = ARGUMENT.matcher(translate(Definitions.FUNCTIONS.getOrDefault(function, "")))
                 .replaceAll(match -> {
                     int index = Integer.parseInt(match.group(1)) - 1;
+                    if (index < 0) {
+                        return Matcher.quoteReplacement(String.join(",", arguments));
+                    }
                     return Matcher.quoteReplacement(
                             index < arguments.size() ? "(" + arguments.get(index) + ")" : "NULL");
                 });
@@ -147,8 +153,11 @@ public final class CatalogRewriter {
 
     private String setting(List<String> arguments) {
         List<Lexeme> name = Lexer.all(arguments.isEmpty() ? "" : arguments.getFirst());
+        if (arguments.isEmpty()) {
+            throw SqlState.UNDEFINED_OBJECT.error("current_setting needs the name of a setting");
+        }
         if (name.size() != 1 || name.getFirst().kind() != Lexeme.Kind.STRING) {
-            throw SqlState.NOT_SUPPORTED.error("current_setting needs the setting's name as a literal");
+            return expand("pg_setting_named", arguments);
         }
         String value = context.settings().get(name.getFirst().value().toLowerCase(Locale.ROOT));
         if (value == null && arguments.size() == 1) {
@@ -156,6 +165,16 @@ public final class CatalogRewriter {
                     "There is no setting named " + arguments.getFirst().strip());
         }
         return "CAST(%s AS TEXT)".formatted(value == null ? "NULL" : Lexer.quote(value));
+    }
+
+    /** A query cannot change a setting, but it may confirm one. */
+    private String unchangedSetting(List<String> arguments) {
+        String value = setting(arguments.stream().limit(1).toList());
+        if (arguments.size() < 2
+                || !value.equals("CAST(%s AS TEXT)".formatted(arguments.get(1).strip()))) {
+            throw SqlState.NOT_SUPPORTED.error("To change a setting, set_config must be all that a SELECT has");
+        }
+        return value;
     }
 
     /** One reading of one text. */
@@ -180,10 +199,11 @@ public final class CatalogRewriter {
             List<String> parts = new ArrayList<>();
             long length = 0;
             boolean inItems = false;
+            boolean inCast = namesRelation && peek(-2).is("cast") && peek(-1).is("(");
             while (next < lexemes.size() && !(depth > 1 && (closes(peek(0)) || (argument && peek(0).is(","))))) {
                 boolean beginsItem = inItems && (peek(-1).is("select") || peek(-1).is(","));
                 inItems = peek(0).is("select") || (inItems && !peek(0).is("from"));
-                step(parts, beginsItem);
+                step(parts, beginsItem, inCast);
                 length += parts.isEmpty() ? 0 : parts.getLast().length();
                 if (length > StatementParser.MAX_CHARS) {
                     throw SqlState.LIMIT_EXCEEDED.error("The catalog query is too large");
@@ -194,12 +214,19 @@ public final class CatalogRewriter {
         }
 
         /** Adds one part for each operand or operator, so that a cast finds its operand in the last one. */
-        private void step(List<String> parts, boolean beginsItem) {
+        private void step(List<String> parts, boolean beginsItem, boolean inCast) {
             String gap = peek(0).start() > peek(-1).end() || next == 0 ? " " : "";
             Lexeme first = peek(0);
             if (first.is("::") && !parts.isEmpty()) {
                 next++;
                 parts.add(cast(parts.removeLast()));
+            } else if (first.is("as") && inCast && peek(2).is(")") && isCatalogType(peek(1))) {
+                next++;
+                String operand = String.join("", parts);
+                boolean givesName = namesObject(peek(0).value()) && !isGiven(operand);
+                String type = TYPES.getOrDefault(peek(0).value(), givesName ? "TEXT" : "BIGINT");
+                parts.clear();
+                parts.add(cast(namesObject(peek(0).value()) ? operand : "(" + operand + ")") + " AS " + type);
             } else if (first.is("collate") && namesRelation) {
                 next++;
                 path();
@@ -238,11 +265,23 @@ public final class CatalogRewriter {
         private String cast(String operand) {
             int start = next;
             String type = path();
-            if (type.equals("regclass") || type.equals("regtype")) {
-                boolean literal = operand.strip().startsWith("'");
-                return " " + expand(literal ? "to_" + type : "pg_show_" + type, List.of(operand));
+            if (namesObject(type)) {
+                return " " + expand(isGiven(operand) ? "to_" + type : "pg_show_" + type, List.of(operand));
             }
             return operand + "::" + TYPES.getOrDefault(type, next > start ? source(next - 1) : "");
+        }
+
+        /** Whether a value is text from the client, and so a name to look up, and not a column's OID to show. */
+        private static boolean isGiven(String operand) {
+            return operand.strip().startsWith("'") || operand.strip().startsWith("$");
+        }
+
+        private static boolean namesObject(String type) {
+            return type.equals("regclass") || type.equals("regtype");
+        }
+
+        private static boolean isCatalogType(Lexeme type) {
+            return type.kind() == Lexeme.Kind.WORD && (namesObject(type.value()) || TYPES.containsKey(type.value()));
         }
 
         private String named(boolean beginsItem) {

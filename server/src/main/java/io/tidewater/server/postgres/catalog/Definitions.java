@@ -28,9 +28,14 @@ final class Definitions {
         relations.put(
                 "pg_known_types",
                 Arrays.stream(PostgresType.values())
-                        .map(type -> "(%d, %s, %d)"
-                                .formatted(type.oid(), Lexer.quote(type.catalogName()), type.lengthBytes()))
-                        .collect(Collectors.joining(", ", "SELECT * FROM (VALUES ", ") known(oid, typname, typlen)")));
+                        .map(type -> "(%d, %s, %d, %d)"
+                                .formatted(
+                                        type.oid(),
+                                        Lexer.quote(type.catalogName()),
+                                        type.lengthBytes(),
+                                        type.arrayOid()))
+                        .collect(Collectors.joining(
+                                ", ", "SELECT * FROM (VALUES ", ") known(oid, typname, typlen, typarray)")));
         return Map.copyOf(relations);
     }
 

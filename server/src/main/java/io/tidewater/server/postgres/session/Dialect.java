@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The few changes by which what PostgreSQL's drivers write means the same to the SQL service. */
 final class Dialect implements CatalogRewriter.Context {
@@ -89,7 +90,8 @@ final class Dialect implements CatalogRewriter.Context {
     }
 
     /**
-     * Drivers spell values as strings with casts, two of which DuckDB would misread: {@code '\x0102'::bytea} as one byte
+     * Drivers spell values as strings with casts, three of which DuckDB would misread: <code>'{a}'::text[]</code> as no list,
+     * {@code '\x0102'::bytea} as one byte
      * and two digits, and {@code '0.0001'::numeric} as a decimal with three places.
      */
     private static Optional<String> literal(List<Lexeme> rest) {
@@ -100,6 +102,14 @@ final class Dialect implements CatalogRewriter.Context {
             return Optional.empty();
         }
         String text = rest.getFirst().value();
+        if (text.startsWith("{")
+                && rest.get(2).kind() == Lexeme.Kind.WORD
+                && rest.size() > CAST_LEXEMES
+                && rest.get(CAST_LEXEMES).is("[")) {
+            return Optional.of(Parameters.elementsOf(text).stream()
+                    .map(element -> element == null ? "NULL" : Lexer.quote(element.toString()))
+                    .collect(Collectors.joining(", ", "[", "]::" + rest.get(2).value())));
+        }
         if (rest.get(2).is("bytea") && HEX_BYTES.matcher(text).matches()) {
             return Optional.of("from_hex('%s')".formatted(text.substring(2)));
         }

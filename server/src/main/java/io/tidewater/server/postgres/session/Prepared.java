@@ -22,7 +22,9 @@ public final class Prepared {
 
     public Prepared(Statement statement, List<Integer> declaredOids) {
         this.statement = statement;
-        this.declaredOids = declaredOids;
+        this.declaredOids = statement instanceof Statement.Read(Statement.Sql sql)
+                ? Unrolled.withArrayCasts(sql.text(), declaredOids)
+                : declaredOids;
     }
 
     /** A decimal parameter brings its own scale, which a column may inherit. */

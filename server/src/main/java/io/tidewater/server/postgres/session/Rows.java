@@ -10,6 +10,7 @@ import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.PostgresException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -126,8 +127,8 @@ final class Rows {
     }
 
     private static BatchBuilder builderOf(List<ResultColumn> columns) {
-        return new BatchBuilder(columns.stream()
-                .map(column -> new Column(0, column.name(), column.carrier(), true))
-                .toList());
+        List<Column> fields = new ArrayList<>();
+        columns.forEach(column -> fields.add(new Column(0, column.name(), column.carrier(), true)));
+        return new BatchBuilder(fields);
     }
 }

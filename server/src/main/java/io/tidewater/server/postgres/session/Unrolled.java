@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param compared the indexes of the parameters that stood in such a comparison
  */
-record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> values, Set<Integer> compared) {
-    /** The lexemes before the parameter in {@code = ANY($1)}. */
-    private static final int LEAD = 3;
+public record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> values, Set<Integer> compared) {
+    /** A test of whether a value is in an array. Its text from {@code start} to {@code end} is replaced. */
+    private record Membership(int start, int end, String opening, String cast, String closing) {}
+
+    /** As in {@code $1::bigint[]}. It takes so many lexemes. */
+    private record ArrayCast(String elementType, int length) {}
 
     /** With no values, as when a statement is only described, every array has one element. */
-    static Unrolled of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
+    public static Unrolled of(String sql, List<Integer> declaredOids, List<@Nullable Object> values) {
         List<Integer> oids = new ArrayList<>(declaredOids);
         oids.replaceAll(
                 oid -> PostgresType.withArrayOid(oid).map(PostgresType::oid).orElse(oid));
@@ -43,24 +45,26 @@ record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> v
                 continue;
             }
             List<?> array = index < values.size() && values.get(index) instanceof List<?> list ? list : null;
-            StringBuilder elements = new StringBuilder(lexeme.value());
+            Membership membership = membership(lexemes, at, array != null);
+            String cast = membership == null ? "" : membership.cast();
+            StringBuilder elements = new StringBuilder(lexeme.value()).append(cast);
             if (array != null) {
                 flat.set(index, array.isEmpty() ? null : array.getFirst());
                 for (int element = 1; element < array.size(); element++) {
                     flat.add(array.get(element));
                     oids.add(oids.get(index));
-                    elements.append(", $").append(flat.size());
+                    elements.append(", $").append(flat.size()).append(cast);
                 }
             }
             boolean empty = array != null && array.isEmpty();
             boolean declared = index < declaredOids.size() && !oids.get(index).equals(declaredOids.get(index));
-            Optional<String> membership = membership(lexemes, at);
-            if (membership.isPresent()) {
+            if (membership != null) {
                 compared.add(index);
-                result.append(sql, copied, lexemes.get(at - LEAD).start())
-                        .append(membership.get())
-                        .append(empty ? "SELECT " + elements + " WHERE false" : elements);
-                copied = lexeme.end();
+                result.append(sql, copied, membership.start())
+                        .append(membership.opening())
+                        .append(empty ? "SELECT " + elements + " WHERE false" : elements)
+                        .append(membership.closing());
+                copied = membership.end();
             } else if (array != null || declared) {
                 boolean isNull = array == null && !values.isEmpty();
                 String list = "[" + elements + (empty ? "][1:0]" : "]");
@@ -73,7 +77,7 @@ record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> v
     }
 
     /** Whether the values have no bearing on the unrolled text, as there are no arrays among them. */
-    static boolean isFlat(List<Integer> declaredOids, List<@Nullable Object> values) {
+    public static boolean isFlat(List<Integer> declaredOids, List<@Nullable Object> values) {
         for (Object value : values) {
             if (value instanceof List) {
                 return false;
@@ -92,19 +96,65 @@ record Unrolled(String sql, List<Integer> declaredOids, List<@Nullable Object> v
         return new SqlService.Description(parameters, found.columns());
     }
 
-    private static Optional<String> membership(List<Lexeme> lexemes, int at) {
-        if (at < LEAD
-                || at + 1 == lexemes.size()
-                || !lexemes.get(at - 1).is("(")
-                || !lexemes.get(at + 1).is(")")) {
-            return Optional.empty();
+    /** A parameter that is cast to an array is one, unless the client has given it a type. */
+    static List<Integer> withArrayCasts(String sql, List<Integer> declaredOids) {
+        if (!sql.contains("[]") || !sql.contains("$")) {
+            return declaredOids;
         }
-        Lexeme operator = lexemes.get(at - LEAD);
-        if (operator.is("=") && lexemes.get(at - 2).is("any")) {
-            return Optional.of(" IN (");
+        List<Integer> oids = new ArrayList<>(declaredOids);
+        List<Lexeme> lexemes = Lexer.all(sql);
+        for (int at = 0; at < lexemes.size(); at++) {
+            ArrayCast cast = lexemes.get(at).kind() == Lexeme.Kind.PARAMETER ? arrayCast(lexemes, at + 1) : null;
+            int index = cast == null ? -1 : lexemes.get(at).parameterNumber() - 1;
+            if (cast != null && index >= 0) {
+                oids.addAll(Collections.nCopies(Math.max(0, index + 1 - oids.size()), Parameters.UNSPECIFIED));
+                PostgresType.withName(cast.elementType())
+                        .filter(_ -> oids.get(index) == Parameters.UNSPECIFIED)
+                        .ifPresent(type -> oids.set(index, type.arrayOid()));
+            }
         }
-        return (operator.is("<>") || operator.is("!=")) && lexemes.get(at - 2).is("all")
-                ? Optional.of(" NOT IN (")
-                : Optional.empty();
+        return oids;
+    }
+
+    private static @Nullable ArrayCast arrayCast(List<Lexeme> lexemes, int start) {
+        if (!is(lexemes, start, "::")) {
+            return null;
+        }
+        List<String> words = lexemes.subList(start + 1, lexemes.size()).stream()
+                .takeWhile(lexeme -> lexeme.kind() == Lexeme.Kind.WORD)
+                .map(Lexeme::value)
+                .toList();
+        int end = start + 1 + words.size();
+        return is(lexemes, end, "[") && is(lexemes, end + 1, "]")
+                ? new ArrayCast(String.join(" ", words), words.size() + 3)
+                : null;
+    }
+
+    /** {@code IN $1} and {@code IN ($1)} count only if the value is an array. */
+    private static @Nullable Membership membership(List<Lexeme> lexemes, int at, boolean isArray) {
+        ArrayCast array = arrayCast(lexemes, at + 1);
+        int last = at + (array == null ? 0 : array.length());
+        int start = lexemes.get(at).start();
+        int end = lexemes.get(last).end();
+        // A bare numeric would round to three places, and a decimal parameter has its own scale.
+        String cast = array == null || array.elementType().equals("numeric") ? "" : "::" + array.elementType();
+        if (isArray && is(lexemes, at - 1, "in")) {
+            return new Membership(start, end, " (", cast, ")");
+        }
+        if (!is(lexemes, at - 1, "(") || !is(lexemes, last + 1, ")")) {
+            return null;
+        }
+        if (isArray && is(lexemes, at - 2, "in")) {
+            return new Membership(start, end, "", cast, "");
+        }
+        boolean any = is(lexemes, at - 3, "=") && is(lexemes, at - 2, "any");
+        boolean none = (is(lexemes, at - 3, "<>") || is(lexemes, at - 3, "!=")) && is(lexemes, at - 2, "all");
+        return any || none
+                ? new Membership(lexemes.get(at - 3).start(), end, any ? " IN (" : " NOT IN (", cast, "")
+                : null;
+    }
+
+    private static boolean is(List<Lexeme> lexemes, int index, String text) {
+        return index >= 0 && index < lexemes.size() && lexemes.get(index).is(text);
     }
 }

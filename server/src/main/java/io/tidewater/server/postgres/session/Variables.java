@@ -94,6 +94,7 @@ final class Variables {
             fixed("is_superuser", "off"),
             fixed("in_hot_standby", "off"),
             fixed("max_identifier_length", "63"),
+            fixed("default_table_access_method", "heap"),
             fixed("max_index_keys", "32"));
 
     private final Map<String, String> initial;

@@ -74,7 +74,7 @@ public final class StatementParser {
             return new Statement.Read(words.rest());
         }
         return switch (keyword) {
-            case "set", "reset", "show", "discard", "deallocate" -> aboutSession(words.take());
+            case "set", "reset", "show", "discard", "deallocate", "unlisten" -> aboutSession(words.take());
             case "begin", "start", "commit", "end", "rollback", "abort", "savepoint", "release" ->
                 aboutBlock(words.take());
             case "declare", "fetch", "move", "close" -> aboutCursor(words.take());
@@ -90,6 +90,10 @@ public final class StatementParser {
             case "set" -> set();
             case "reset" -> new Statement.Assign(settingOrAll(), List.of(), false, "RESET");
             case "show" -> new Statement.Show(settingOrAll());
+            case "unlisten" -> {
+                words.take();
+                yield new Statement.Accepted("UNLISTEN");
+            }
             case "deallocate" -> {
                 words.accept("prepare");
                 yield new Statement.Deallocate(nameOrAll());

@@ -5,6 +5,7 @@ import io.tidewater.server.postgres.wire.Message;
 import io.tidewater.server.postgres.wire.SqlState;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntSupplier;
@@ -43,6 +44,11 @@ public final class Parameters {
         return PostgresType.withArrayOid(oid)
                 .<Object>map(type -> ArrayParameters.fromText(text, element -> read(type, element)))
                 .orElseGet(() -> read(PostgresType.withOid(oid).orElse(PostgresType.TEXT), text));
+    }
+
+    /** The elements of an array's text, such as <code>{a,"b c",NULL}</code>. */
+    public static List<@Nullable Object> elementsOf(String array) {
+        return ArrayParameters.fromText(array, element -> element);
     }
 
     /** The type that a client is told, when it has left a parameter's to the server. */
@@ -111,7 +117,7 @@ public final class Parameters {
     }
 
     private static @Nullable Matcher withOffset(String text) {
-        if (text.length() <= DATE_CHARS || text.charAt(4) != '-') {
+        if (Math.max(text.lastIndexOf('+'), text.lastIndexOf('-')) < DATE_CHARS) {
             return null;
         }
         Matcher parts = WITH_OFFSET.matcher(text);

@@ -71,6 +71,15 @@ public enum PostgresType {
         return BY_SQL_NAME.getOrDefault(sqlType.replaceFirst("\\(\\d+, ?\\d+\\)$", ""), TEXT);
     }
 
+    /** By any name that a cast may give it, in lower case. */
+    public static Optional<PostgresType> withName(String name) {
+        return Arrays.stream(values())
+                .filter(type -> type.catalogName().equals(name)
+                        || type.displayName.equals(name)
+                        || (type == INT4 && name.equals("int")))
+                .findFirst();
+    }
+
     public static Optional<PostgresType> withOid(int oid) {
         return Optional.ofNullable(BY_OID.get(oid));
     }

@@ -36,7 +36,7 @@ public final class PostgresException extends RuntimeException {
         return state;
     }
 
-    String text() {
+    public String text() {
         return String.valueOf(getMessage());
     }
 

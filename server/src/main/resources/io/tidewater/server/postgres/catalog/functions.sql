@@ -1,4 +1,4 @@
--- PostgreSQL's functions, each as "name = expression;". $1 is the first argument, and a missing one is NULL.
+-- PostgreSQL's functions, each as "name = expression;". $1 is the first argument, $0 is all, and a missing one is NULL.
 -- A subquery's own columns have names that no caller's argument would use.
 
 version = 'PostgreSQL 14.0 (Tidewater)';
@@ -11,12 +11,14 @@ current_schema = 'public';
 current_schemas = CASE WHEN $1 THEN ['pg_catalog', 'public'] ELSE ['public'] END;
 pg_is_in_recovery = false;
 pg_get_userbyid = 'tidewater';
+pg_advisory_unlock_all = CAST(NULL AS TEXT);
 pg_encoding_to_char = 'UTF8';
 
 -- The relations list only what the caller may read, and all of it is in the schema public.
 pg_table_is_visible = true;
 pg_type_is_visible = true;
 pg_function_is_visible = true;
+pg_collation_is_visible = true;
 has_schema_privilege = true;
 pg_relation_is_publishable = false;
 
@@ -42,20 +44,34 @@ pg_relation_size = CAST(NULL AS BIGINT);
 pg_total_relation_size = CAST(NULL AS BIGINT);
 pg_size_pretty = format_bytes($1);
 
+pg_setting_named = SELECT found_text FROM (SELECT name AS found_name, setting AS found_text FROM pg_settings)
+  WHERE found_name = lower($1);
 pg_get_viewdef = SELECT found_text FROM (SELECT oid AS found_oid, definition AS found_text FROM pg_relations) WHERE found_oid = $1;
 to_regclass = SELECT found_oid FROM (SELECT oid AS found_oid, name AS found_name FROM pg_relations)
   WHERE lower(found_name) = lower(regexp_replace(replace($1, '"', ''), '^public\.', ''));
-pg_show_regclass = SELECT found_name FROM (SELECT oid AS found_oid, name AS found_name FROM pg_relations) WHERE found_oid = $1;
+pg_show_regclass = SELECT found_name FROM (SELECT oid AS found_oid, name AS found_name FROM pg_relations)
+  WHERE found_oid = TRY_CAST($1 AS BIGINT);
 to_regtype = SELECT found_oid FROM (SELECT oid AS found_oid, typname AS found_name FROM pg_known_types)
   WHERE $1 IN (found_name, pg_name_of_type(found_oid));
 pg_show_regtype = pg_name_of_type($1);
 format_type = pg_name_of_type($1)
   || CASE WHEN $1 = 1700 AND $2 >= 4 THEN concat('(', ($2 - 4) >> 16, ',', ($2 - 4) & 65535, ')') ELSE '' END;
 
+-- Only the words that a name cannot be without quotes.
+pg_get_keywords = SELECT unnest(string_split(
+  'all analyse analyze and anti any array as asc asof asymmetric at authorization binary both by case cast check '
+  || 'collate collation column columns concurrently constraint create cross default deferrable desc describe distinct do '
+  || 'else end except false fetch for foreign freeze from full generated glob group having ilike in initially inner '
+  || 'intersect into is isnull join lambda lateral leading left like limit map natural not notnull null offset on only or '
+  || 'order outer overlaps pivot pivot_longer pivot_wider placing positional primary qualify references returning right '
+  || 'select semi show similar some struct summarize symmetric table tablesample then to trailing true try_cast tuple '
+  || 'union unique unpack unpivot using variadic verbose when where window with', ' ')) AS word;
+
 quote_ident = CASE WHEN regexp_full_match($1, '[a-z_][a-z0-9_]*')
     AND $1 NOT IN ('all', 'case', 'check', 'column', 'default', 'desc', 'end', 'from', 'group', 'limit', 'offset', 'order',
                    'select', 'table', 'to', 'user', 'where', 'window')
   THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END;
 parse_ident = regexp_extract_all(replace($1, '"', ''), '[^.]+');
+json_build_object = json_object($0);
 array_lower = CASE WHEN len($1) > 0 THEN 1 END;
 array_upper = nullif(len($1), 0);

@@ -36,9 +36,10 @@ pg_attribute = SELECT relation_oid AS attrelid, column_name AS attname, type_oid
   FROM pg_fields JOIN pg_known_types t ON t.oid = type_oid;
 
 pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' AS typtype, ',' AS typdelim, 0 AS typrelid,
-    0 AS typelem, 0 AS typarray, typname || 'in' AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
+    typelem, typarray, typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod,
     0 AS typcollation, CAST(NULL AS TEXT) AS typdefault
-  FROM pg_known_types;
+  FROM (SELECT oid, typname, typlen, 0 AS typelem, typarray, typname || 'in' AS typinput FROM pg_known_types
+        UNION ALL SELECT typarray, '_' || typname, -1, oid, 0, 'array_in' FROM pg_known_types);
 
 pg_tables = SELECT 'public' AS schemaname, name AS tablename, 'tidewater' AS tableowner FROM pg_relations WHERE kind = 'table';
 
@@ -72,23 +73,28 @@ information_schema.key_column_usage = SELECT '' AS constraint_schema, '' AS cons
 pg_am = SELECT 0 AS oid, '' AS amname WHERE false;
 pg_attrdef = SELECT 0 AS oid, 0 AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
 pg_auth_members = SELECT 0 AS roleid, 0 AS member WHERE false;
-pg_collation = SELECT 0 AS oid, '' AS collname WHERE false;
+pg_collation = SELECT 0 AS oid, '' AS collname, 0 AS collnamespace WHERE false;
 pg_constraint = SELECT 0 AS oid, '' AS conname, 0 AS connamespace, '' AS contype, false AS condeferrable,
-  false AS condeferred, 0 AS conrelid, 0 AS conindid, 0 AS conparentid, 0 AS confrelid, '' AS confupdtype,
+  false AS condeferred, 0 AS conrelid, 0 AS contypid, 0 AS conindid, 0 AS conparentid, 0 AS confrelid, '' AS confupdtype,
   '' AS confdeltype, [0] AS conkey, [0] AS confkey WHERE false;
 pg_depend = SELECT 0 AS classid, 0 AS objid, 0 AS refclassid, 0 AS refobjid, 0 AS refobjsubid, '' AS deptype WHERE false;
 pg_description = SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false;
 pg_enum = SELECT 0 AS oid, 0 AS enumtypid, 0 AS enumsortorder, '' AS enumlabel WHERE false;
 pg_extension = SELECT 0 AS oid, '' AS extname, 0 AS extnamespace, '' AS extversion WHERE false;
-pg_index = SELECT 0 AS indexrelid, 0 AS indrelid, 0 AS indnkeyatts, false AS indisunique, false AS indisprimary,
+pg_index = SELECT 0 AS indexrelid, 0 AS indrelid, 0 AS indnatts, 0 AS indnkeyatts, [0] AS indclass, [0] AS indcollation,
+  false AS indisunique, false AS indisprimary,
   false AS indisclustered, false AS indisvalid, false AS indisreplident, [0] AS indkey, [0] AS indoption,
   '' AS indexprs, '' AS indpred WHERE false;
 pg_inherits = SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false;
+pg_opclass = SELECT 0 AS oid, '' AS opcname, false AS opcdefault WHERE false;
 pg_policy = SELECT '' AS polname, 0 AS polrelid, '' AS polcmd, false AS polpermissive, [0] AS polroles,
   '' AS polqual, '' AS polwithcheck WHERE false;
 pg_proc = SELECT 0 AS oid, '' AS proname, 0 AS pronamespace, '' AS prokind, 0 AS prorettype WHERE false;
 pg_publication = SELECT 0 AS oid, '' AS pubname, false AS puballtables WHERE false;
 pg_publication_rel = SELECT 0 AS prpubid, 0 AS prrelid WHERE false;
+pg_range = SELECT 0 AS rngtypid, 0 AS rngsubtype, 0 AS rngmultitypid WHERE false;
+pg_sequence = SELECT 0 AS seqrelid, 0 AS seqstart, 0 AS seqincrement, 0 AS seqmin, 0 AS seqmax, 0 AS seqcache,
+  false AS seqcycle WHERE false;
 pg_statistic_ext = SELECT 0 AS oid, 0 AS stxrelid, 0 AS stxnamespace, '' AS stxname, [''] AS stxkind,
   0 AS stxstattarget WHERE false;
 pg_tablespace = SELECT 0 AS oid, '' AS spcname WHERE false;
