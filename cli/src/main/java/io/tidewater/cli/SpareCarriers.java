@@ -54,8 +54,7 @@ final class SpareCarriers implements AutoCloseable {
             long lateNanos = System.nanoTime();
             while (true) {
                 Thread.sleep(PERIOD_MILLIS);
-                Thread.startVirtualThread(probe);
-                if (!isAnswered()) {
+                if (isStuck()) {
                     lendUntilAnswered();
                     lateNanos = System.nanoTime();
                 } else if (System.nanoTime() - lateNanos > LOAN_NANOS && scheduler.getParallelism() > usualCarriers) {
@@ -65,6 +64,15 @@ final class SpareCarriers implements AutoCloseable {
         } catch (InterruptedException _) {
             scheduler.setParallelism(usualCarriers);
         }
+    }
+
+    /** A probe wakes two threads, which an idle node is spared. */
+    private boolean isStuck() throws InterruptedException {
+        if (scheduler.getQueuedVirtualThreadCount() == 0) {
+            return false;
+        }
+        Thread.startVirtualThread(probe);
+        return !isAnswered();
     }
 
     private void lendUntilAnswered() throws InterruptedException {
