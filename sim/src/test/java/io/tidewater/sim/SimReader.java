@@ -125,7 +125,7 @@ final class SimReader {
                 ? new long[world.partitions]
                 : cut.min(scheduler.oneOf(cuts).positions());
         PositionRanges ranges = PositionRanges.between(after, cut.positions());
-        new SimScan(world, coordinator, new PlannedScan(cut, whole ? null : ranges), rows -> {
+        new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> {
                     Digest read = Digest.of(rows);
                     Digest written = Digest.written(world.promises, ranges);
                     Invariant.TOKENS_NAME_THEIR_ROWS.require(
@@ -133,7 +133,7 @@ final class SimReader {
                     answeredQueries++;
                     scheduler.after(scheduler.between(1, 200), this::query);
                 })
-                .startRound();
+                .start();
     }
 
     /** By the coordinator's own state, which may be old. While it has none, any node is asked. */

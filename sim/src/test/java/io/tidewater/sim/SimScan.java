@@ -1,5 +1,10 @@
 package io.tidewater.sim;
 
+import java.util.Map;
+import io.tidewater.scan.coordinator.Course;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Cut;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.PositionRanges;
@@ -17,9 +22,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads a cut in rounds, each at the version that the coordinator knows by then, until the planner has nothing left. */
+/** Makes the moves that the real {@link Course} asks for. A scan that fails is run again, as its client would. */
 final class SimScan {
     private static final long CACHE_BYTES = 32 << 10;
+    private static final long TIMEOUT_MILLIS = 30_000;
+    private static final long RETRY_MILLIS = 100;
 
     private record HotPart(PositionRanges covered, List<Row> rows) {}
 
@@ -28,50 +35,104 @@ final class SimScan {
     private final LinkedController controller;
     private final CommittedLake lake;
     private final SimNode coordinator;
-    private final PlannedScan plan;
+    private final Cut cut;
+    private final PositionRanges only;
     private final Consumer<List<Row>> done;
     private final List<Row> rows = new ArrayList<>();
-    private int attempt;
+    private Course course;
     private int openTasks;
 
-    SimScan(World world, SimNode coordinator, PlannedScan plan, Consumer<List<Row>> done) {
+    SimScan(World world, SimNode coordinator, Cut cut, PositionRanges only, Consumer<List<Row>> done) {
         this.world = world;
         this.scheduler = world.scheduler;
         this.controller = (LinkedController) world.control;
         this.lake = (CommittedLake) world.lake;
         this.coordinator = coordinator;
-        this.plan = plan;
+        this.cut = cut;
+        this.only = only;
         this.done = done;
     }
 
-    void startRound() {
-        if (plan.isWhole()) {
-            done.accept(rows);
-            return;
+    void start() {
+        rows.clear();
+        course = PlannedScan.courseOf(cut, only, scheduler.now() + TIMEOUT_MILLIS);
+        advance();
+    }
+
+    private void advance() {
+        orStartAgain(() -> {
+            Course.Move move = course.next(null, scheduler.now());
+            if (move == null) {
+                done.accept(rows);
+            } else {
+                scheduler.after(move instanceof Course.ReadRound round ? round.pauseMillis() : 0, () -> make(move));
+            }
+        });
+    }
+
+    private void orStartAgain(Runnable step) {
+        try {
+            step.run();
+        } catch (TidewaterException e) {
+            if (!e.code().isTransient()) {
+                throw e;
+            }
+            scheduler.after(RETRY_MILLIS, this::start);
         }
+    }
+
+    private void make(Course.Move move) {
         ClusterState state = controller.stateOn(coordinator);
         Root known = lake.knownOn(coordinator);
         if (state == null || known == null) {
-            scheduler.after(100, this::startRound);
+            scheduler.after(RETRY_MILLIS, () -> make(move));
             return;
         }
-        Root version = attempt >= 2 && !lake.isDown() ? lake.table.head() : known;
-        PlannedScan.Round round = plan.plan(version.boundary(), state, attempt++);
+        switch (move) {
+            case Course.ReadHot(int attempt) ->
+                runTasks(PlannedScan.assignHot(course.unread(), state, attempt), 0, () -> {}, this::advance);
+            case Course.ReadRound(int attempt, boolean current, long _) ->
+                orStartAgain(() -> readRound(current && !lake.isDown() ? lake.table.head() : known, state, attempt));
+            // The simulated catalog remembers no older version.
+            case Course.ReadOlder _ -> advance();
+        }
+    }
+
+    private void readRound(Root version, ClusterState state, int attempt) {
+        PlannedScan.Round round = PlannedScan.begin(course, version.version(), version.boundary(), state, attempt);
         scheduler.trace("scan", coordinator.id(), version.version(), round);
         lake.pins.add(version);
-        openTasks = round.hot().size() + 1;
-        Runnable taskEnded = () -> {
-            if (--openTasks == 0) {
-                lake.pins.remove(version);
-                scheduler.after(Math.min(200, 10L * attempt), this::startRound);
-            }
-        };
-        round.hot().forEach((nodeId, ranges) -> readHot(world.node(nodeId), ranges, taskEnded));
-        // Sometimes so late that the files have been merged, and would have been deleted but for the pin.
-        scheduler.after(scheduler.between(1, scheduler.chance(0.1) ? 1_500 : 10), () -> {
+        int rowsBefore = rows.size();
+        boolean[] lostFiles = {false};
+        Runnable readCold = () -> {
+            lostFiles[0] = !round.cold().isEmpty() && lake.isDown();
             if (!round.cold().isEmpty() && !lake.isDown()) {
                 readFiles(version, round, state);
             }
+        };
+        // Sometimes so late that the files have been merged, and would have been deleted but for the pin.
+        runTasks(round.hot(), scheduler.between(1, scheduler.chance(0.1) ? 1_500 : 10), readCold, () -> {
+            lake.pins.remove(version);
+            if (lostFiles[0]) {
+                rows.subList(rowsBefore, rows.size()).clear();
+                course.abandonRound(new TidewaterException(ErrorCode.UNAVAILABLE, "The store is down"));
+            } else {
+                course.finishRound();
+            }
+            advance();
+        });
+    }
+
+    private void runTasks(Map<String, PositionRanges> hot, long coldMillis, Runnable readCold, Runnable then) {
+        openTasks = hot.size() + 1;
+        Runnable taskEnded = () -> {
+            if (--openTasks == 0) {
+                then.run();
+            }
+        };
+        hot.forEach((nodeId, ranges) -> readHot(world.node(nodeId), ranges, taskEnded));
+        scheduler.after(coldMillis, () -> {
+            readCold.run();
             taskEnded.run();
         });
     }
@@ -91,7 +152,7 @@ final class SimScan {
                                 reply -> {
                                     if (reply.problem() == null) {
                                         rows.addAll(reply.value().rows());
-                                        plan.cover(reply.value().covered());
+                                        course.coverHot(List.of(reply.value().covered()));
                                     }
                                     ended.run();
                                 }));
@@ -100,12 +161,11 @@ final class SimScan {
     private void readFiles(Root version, PlannedScan.Round round, ClusterState state) {
         PositionRanges filter = round.fileFilter();
         for (List<DataFile> task :
-                plan.tasks(lake.files(version, round.skippedThrough()), state, coordinator.id(), CACHE_BYTES)) {
+                PlannedScan.tasks(lake.files(version, round.skippedThrough()), state, coordinator.id(), CACHE_BYTES)) {
             task.stream()
                     .flatMap(file -> lake.table.read(file.key()).stream())
                     .filter(row -> filter == null || filter.contains(row.partition(), row.position()))
                     .forEach(rows::add);
         }
-        plan.cover(round.cold());
     }
 }

@@ -38,9 +38,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one scan, in rounds. Each round splits what is still unread at a catalog version's boundary, reads the files to
- * the end, and reads whatever hot ranges the nodes turn out to hold. A task or a round is run again only if none of its rows
- * have been passed on.
+ * Drives one scan along its {@link Course}. A round reads its files to the end, and whatever hot ranges the nodes turn out to
+ * hold. A task or a round is run again only if none of its rows have been passed on.
  */
 final class Scan {
     /** Files are planned this many at a time, so a huge table never sits in memory. */
@@ -50,10 +49,6 @@ final class Scan {
     /** The first choice of node, another, and the first again. */
     private static final int MAX_FILE_ATTEMPTS_WITHOUT_STORE = 3;
 
-    /** Longer than a failover takes. */
-    private static final long MAX_STALL_MILLIS = 10_000;
-
-    private static final long MAX_PAUSE_MILLIS = 200;
     private static final long CATALOG_MILLIS = 1_000;
 
     /**
@@ -81,8 +76,9 @@ final class Scan {
     private final ScanResult result;
     private volatile @Nullable TidewaterException lastRefusal;
 
+    private final Course course;
+
     // Replaced only while no task runs.
-    private Tiling tiling;
     private Holdback rows;
 
     Scan(Tools tools, TableDefinition table, ScanRequest request, Job job, ScanResult result) {
@@ -92,21 +88,18 @@ final class Scan {
         this.job = job;
         this.deadline = result.deadline();
         this.result = result;
-        this.tiling = new Tiling(ReadPlanner.wanted(request.cut(), request.only()));
+        // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
+        boolean hotFirst = request.only() != null || tools.catalog().knownBoundary(table.id()) == null;
+        this.course = new Course(
+                ReadPlanner.wanted(request.cut(), request.only()), hotFirst, TimeUnit.NANOSECONDS.toMillis(deadline.nanos()));
         this.rows = new Holdback(tools.holdbackBytes(), null, result::put);
     }
 
     void run() {
         try {
-            // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
-            if (request.only() != null || tools.catalog().knownBoundary(table.id()) == null) {
-                runWave(assignHot(tiling.unread(), 0), List.of(), null);
+            for (Course.Move move; (move = course.next(lastRefusal, Deadline.nowMillis())) != null; ) {
+                make(move);
             }
-            readInRounds();
-            if (!tiling.unread().isEmpty() && lastRefusal != null && lastRefusal.code() == ErrorCode.OVERLOADED) {
-                throw lastRefusal;
-            }
-            tiling.checkWhole();
             rows.release();
             result.end();
         } catch (RuntimeException | Error e) {
@@ -116,31 +109,31 @@ final class Scan {
         }
     }
 
-    private void readInRounds() {
-        // Stopping just short of the deadline leaves time to say which partition is missing.
-        Deadline stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
-        for (int attempt = 0; !tiling.unread().isEmpty(); attempt++) {
-            if (attempt > 0) {
-                if (stall.hasPassed()) {
-                    return;
+    private void make(Course.Move move) {
+        switch (move) {
+            case Course.ReadHot(int attempt) -> runWave(assignHot(course.unread(), attempt), List.of(), null);
+            case Course.ReadRound(int attempt, boolean current, long pauseMillis) -> {
+                if (attempt > 0) {
+                    result.countReplan();
+                    pause(pauseMillis);
                 }
-                result.countReplan();
-                pause(attempt - 1);
+                long startNanos = System.nanoTime();
+                try (TableVersion version = pin(current)) {
+                    tryRound(version, attempt, startNanos);
+                }
             }
-            PositionRanges before = tiling.unread();
-            long startNanos = System.nanoTime();
-            try (TableVersion version = pin(attempt)) {
-                readRoundOrWindow(version, attempt, startNanos);
-            }
-            if (!before.equals(tiling.unread())) {
-                stall = deadline.atMostMillis(Math.min(MAX_STALL_MILLIS, deadline.remainingMillis() * 9L / 10));
+            case Course.ReadOlder(PositionRanges durable) -> {
+                try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
+                    if (older != null) {
+                        tryRound(older, 0, System.nanoTime());
+                    }
+                }
             }
         }
     }
 
-    /** Hot rows are evicted only once they are durable, so a newer version has what has gone. */
-    private TableVersion pin(int attempt) {
-        if (attempt >= 2) {
+    private TableVersion pin(boolean current) {
+        if (current) {
             try {
                 Deadline soon = deadline.atMostMillis(CATALOG_MILLIS);
                 return await(tools.catalog().pinCurrent(table.id(), soon), soon);
@@ -162,69 +155,25 @@ final class Scan {
         }
     }
 
-    private void readRoundOrWindow(TableVersion version, int attempt, long startNanos) {
-        TidewaterException failure = tryRound(version, attempt, startNanos);
-        if (failure != null
-                && (!failure.code().isTransient()
-                        || deadline.hasPassed()
-                        || (!readWindow(version) && !isReplaced(version)))) {
-            throw failure;
-        }
-    }
-
-    /**
-     * Nothing tells which positions a file holds, so one that cannot be read costs the whole round.
-     *
-     * @return null, or why the round was thrown away. It fails instead if some of its rows have been passed on
-     */
-    private @Nullable TidewaterException tryRound(TableVersion version, int attempt, long startNanos) {
+    private void tryRound(TableVersion version, int attempt, long startNanos) {
+        ReadPlanner.Split split = course.beginRound(version.version(), version.boundary());
         rows.release();
         rows = new Holdback(tools.holdbackBytes(), null, result::put);
-        PositionRanges before = tiling.unread();
         try {
-            readRound(version, attempt, startNanos);
-            return null;
+            readRound(version, split, attempt, startNanos);
+            course.finishRound();
         } catch (TidewaterException e) {
             if (rows.hasPassedOn()) {
                 throw e;
             }
             result.check();
             rows.close();
-            tiling = new Tiling(before);
-            return e;
+            result.countReplan();
+            course.abandonRound(e);
         }
     }
 
-    /** The collector does not wait for a node that it takes for down, so such a node's pinned files can go. */
-    private boolean isReplaced(TableVersion version) {
-        try (TableVersion newest = pin(0)) {
-            return newest.version() > version.version();
-        }
-    }
-
-    /**
-     * Does without the newest files, which may be in a store that is down. The hot tier keeps a window of durable rows. What
-     * lies before it comes from the oldest version that has it, whose files a query of recent time prunes away.
-     *
-     * @return false if that does not give every durable row either
-     */
-    private boolean readWindow(TableVersion newest) {
-        result.countReplan();
-        for (int attempt = 0; attempt < 2; attempt++) {
-            runWave(assignHot(tiling.unread(), attempt), List.of(), null);
-        }
-        PositionRanges durable =
-                ReadPlanner.split(tiling.unread(), newest.boundary()).cold();
-        if (durable.isEmpty()) {
-            return true;
-        }
-        try (TableVersion older = tools.catalog().oldestVersionWith(table.id(), durable)) {
-            return older != null && tryRound(older, 0, System.nanoTime()) == null;
-        }
-    }
-
-    private void readRound(TableVersion version, int attempt, long startNanos) {
-        ReadPlanner.Split split = ReadPlanner.split(tiling.unread(), version.boundary());
+    private void readRound(TableVersion version, ReadPlanner.Split split, int attempt, long startNanos) {
         Map<String, PositionRanges> hot = assignHot(split.hot(), attempt);
         if (split.cold().isEmpty()) {
             result.countPlanning(startNanos);
@@ -255,7 +204,6 @@ final class Scan {
                 waveNanos = System.nanoTime();
             } while (files.hasNext());
         }
-        tiling.cover(split.cold());
     }
 
     private Map<String, PositionRanges> assignHot(PositionRanges hot, int attempt) {
@@ -269,7 +217,7 @@ final class Scan {
         return tools.node().peers().fanout().lateNodes();
     }
 
-    /** Returns only if every file has been read. Hot ranges that could not be read stay in the tiling. */
+    /** Returns only if every file has been read. Hot ranges that could not be read stay unread. */
     private void runWave(Map<String, PositionRanges> hot, List<DataFile> files, @Nullable PositionRanges fileFilter) {
         List<FilePart> unread = files.stream().map(FilePart::whole).toList();
         Set<String> failedNodes = ConcurrentHashMap.newKeySet();
@@ -280,7 +228,7 @@ final class Scan {
                     throw Objects.requireNonNull(fileFailure.get());
                 }
                 result.countReplan();
-                pause(2 * attempt - 2);
+                pause(Course.pauseMillis(2 * attempt - 2));
             }
             // Every other attempt asks the first choice again, which may be the only node that has the file.
             Set<String> avoided = attempt % 2 == 0 ? Set.of() : Set.copyOf(failedNodes);
@@ -292,7 +240,7 @@ final class Scan {
                     fileFailure.set(failure);
                 }
             });
-            tiling.coverAll(wave.run(
+            course.coverHot(wave.run(
                     attempt == 0 ? hot : Map.of(), queue, (ranges, parts) -> taskOf(ranges, parts, fileFilter)));
             result.check();
             unread = queue.unread();
@@ -335,12 +283,8 @@ final class Scan {
         return ReadPlanner.standIn(node, task, state.table(table.id()).assignments(), state.members());
     }
 
-    /** No pause comes before the first retry, which usually just needs another node or a newer version. */
-    private void pause(int retries) {
-        if (retries > 0) {
-            long millis = Math.min(MAX_PAUSE_MILLIS, 2L << Math.min(retries, 8));
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.min(millis, deadline.remainingMillis())));
-        }
+    private void pause(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.min(millis, deadline.remainingMillis())));
         result.check();
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** One scan's decisions, by {@link ReadPlanner} and {@link Tiling}, for a simulation that does the reading. */
+/** Opens the decisions of {@link ReadPlanner} and {@link FileQueue} to a simulation that does the reading. */
 public final class PlannedScan {
     /**
      * What to read at one catalog version.
@@ -24,24 +24,24 @@ public final class PlannedScan {
     public record Round(
             Map<String, PositionRanges> hot, PositionRanges cold, PositionRanges fileFilter, long[] skippedThrough) {}
 
-    private final Tiling tiling;
+    private PlannedScan() {}
 
     /** With {@code only}, just those ranges of the cut are wanted. */
-    public PlannedScan(Cut cut, PositionRanges only) {
-        tiling = new Tiling(ReadPlanner.wanted(cut, only));
+    public static Course courseOf(Cut cut, PositionRanges only, long deadlineMillis) {
+        return new Course(ReadPlanner.wanted(cut, only), only != null, deadlineMillis);
     }
 
-    public Round plan(long[] boundary, ClusterState state, int attempt) {
-        ReadPlanner.Split split = ReadPlanner.split(tiling.unread(), boundary);
-        return new Round(
-                ReadPlanner.assignHot(split.hot(), state.table(TABLE).assignments(), state.members(), attempt),
-                split.cold(),
-                split.fileFilter(),
-                split.skippedThrough(boundary));
+    public static Round begin(Course course, long version, long[] boundary, ClusterState state, int attempt) {
+        ReadPlanner.Split split = course.beginRound(version, boundary);
+        return new Round(assignHot(split.hot(), state, attempt), split.cold(), split.fileFilter(), split.skippedThrough(boundary));
+    }
+
+    public static Map<String, PositionRanges> assignHot(PositionRanges hot, ClusterState state, int attempt) {
+        return ReadPlanner.assignHot(hot, state.table(TABLE).assignments(), state.members(), attempt);
     }
 
     /** The files of each task. */
-    public List<List<DataFile>> tasks(List<DataFile> files, ClusterState state, String coordinator, long cacheBytes) {
+    public static List<List<DataFile>> tasks(List<DataFile> files, ClusterState state, String coordinator, long cacheBytes) {
         List<FilePart> whole = files.stream().map(FilePart::whole).toList();
         FileQueue queue = new FileQueue(
                 ReadPlanner.assignFiles(whole, state.members(), Set.of(), coordinator),
@@ -52,13 +52,5 @@ public final class PlannedScan {
                 .flatMap(node -> Stream.generate(() -> queue.take(node)).takeWhile(task -> !task.isEmpty()))
                 .map(task -> task.stream().map(FilePart::file).toList())
                 .toList();
-    }
-
-    public void cover(PositionRanges ranges) {
-        tiling.cover(ranges);
-    }
-
-    public boolean isWhole() {
-        return tiling.unread().isEmpty();
     }
 }
