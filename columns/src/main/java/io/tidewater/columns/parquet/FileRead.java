@@ -27,14 +27,16 @@ public final class FileRead {
         this.file = file;
         this.filter = filter;
         this.only = only;
-        List<Footer.Group> groups = footer.groups.stream()
-                .filter(group -> footer.mayMatch(
-                        filter, column -> group.chunks.get(column).extent()))
-                .toList();
-        List<Piece> indexes = groups.stream()
-                .filter(group -> group.pages == null)
-                .map(Footer.Group::indexBytes)
-                .toList();
+        List<Footer.Group> groups = new ArrayList<>();
+        List<Piece> indexes = new ArrayList<>();
+        for (Footer.Group group : footer.groups) {
+            if (footer.mayMatch(filter, column -> group.chunks.get(column).extent())) {
+                groups.add(group);
+                if (group.pages == null) {
+                    indexes.add(group.indexBytes());
+                }
+            }
+        }
         if (!indexes.isEmpty()) {
             file.fetch(indexes);
         }
@@ -43,7 +45,7 @@ public final class FileRead {
             addPages(new PageRun(file, footer, group, footer.pagesOf(group, file), 0, 0), pages);
         }
         runs = PageRun.joined(pages);
-        List<Piece> pieces = piecesOf(footer);
+        List<Piece> pieces = file.isWhole() ? List.of() : piecesOf(footer);
         if (!pieces.isEmpty()) {
             file.fetch(pieces);
         }
@@ -51,7 +53,11 @@ public final class FileRead {
 
     /** The rows in the pages that were found. */
     public long rowCount() {
-        return runs.stream().mapToLong(PageRun::rowCount).sum();
+        long rows = 0;
+        for (PageRun run : runs) {
+            rows += run.rowCount();
+        }
+        return rows;
     }
 
     /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */

@@ -22,8 +22,11 @@ public final class FileSource implements AutoCloseable {
     private final long sizeBytes;
     private final @Nullable Function<List<Piece>, FileCache.Lease> cache;
     private final List<FileCache.Lease> leases = new ArrayList<>();
+    private long fetchedBytes;
     private @Nullable Path path;
     private @Nullable FileChannel channel;
+    /** Null unless the channel is another's. */
+    private @Nullable Runnable giveBack;
 
     FileSource(Path whole) throws IOException {
         this(whole, Files.size(whole));
@@ -35,15 +38,27 @@ public final class FileSource implements AutoCloseable {
         path = whole;
     }
 
+    /** A whole file that is open already. Its channel stays open, and is given back when this is closed. */
+    public FileSource(Path whole, long sizeBytes, FileChannel channel, Runnable giveBack) {
+        this(whole, sizeBytes);
+        this.channel = channel;
+        this.giveBack = giveBack;
+    }
+
     public FileSource(FileCache files, String key, long sizeBytes, Deadline deadline) {
+        this(sizeBytes, pieces -> files.open(key, sizeBytes, pieces, deadline));
+    }
+
+    public FileSource(long sizeBytes, Function<List<Piece>, FileCache.Lease> cache) {
         this.sizeBytes = sizeBytes;
-        cache = pieces -> files.open(key, sizeBytes, pieces, deadline);
+        this.cache = cache;
     }
 
     /** Makes these pieces readable until the next fetch, and returns the file that holds them. */
     public Path fetch(List<Piece> pieces) {
         if (cache != null) {
             leases.add(cache.apply(pieces));
+            fetchedBytes += leases.getLast().fetchedBytes();
             if (!leases.getLast().path().equals(path)) {
                 release();
                 path = leases.getLast().path();
@@ -53,13 +68,13 @@ public final class FileSource implements AutoCloseable {
     }
 
     public long fetchedBytes() {
-        return leases.stream().mapToLong(FileCache.Lease::fetchedBytes).sum();
+        return fetchedBytes;
     }
 
     /** Gives back the file descriptor. A later read opens another. */
     public void release() {
         try {
-            if (channel != null) {
+            if (channel != null && giveBack == null) {
                 channel.close();
                 channel = null;
             }
@@ -73,6 +88,16 @@ public final class FileSource implements AutoCloseable {
         leases.forEach(FileCache.Lease::close);
         leases.clear();
         release();
+        if (giveBack != null) {
+            channel = null;
+            giveBack.run();
+            giveBack = null;
+        }
+    }
+
+    /** Whether there is nothing to fetch. */
+    boolean isWhole() {
+        return cache == null;
     }
 
     long sizeBytes() {

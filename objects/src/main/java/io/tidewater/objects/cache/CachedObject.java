@@ -86,6 +86,10 @@ final class CachedObject {
         return storedBytes;
     }
 
+    synchronized boolean isWhole() {
+        return trusted.nextClearBit(0) >= checksums.length;
+    }
+
     /** The caller must {@link #finish} each of its own runs. */
     synchronized Work claim(BitSet wanted, long nowNanos, long trustNanos) throws IOException {
         noticeOutsideChange();

@@ -282,6 +282,11 @@ public final class DiskCache implements FileCache, AutoCloseable {
         }
 
         @Override
+        public boolean isWhole() {
+            return slot.object().isWhole();
+        }
+
+        @Override
         public void close() {
             if (!closed.getAndSet(true)) {
                 space.release(slot);

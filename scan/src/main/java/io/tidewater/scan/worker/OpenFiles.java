@@ -22,9 +22,9 @@ import java.util.concurrent.Executors;
 /** A task's files, leased from the cache until this is closed. */
 final class OpenFiles implements AutoCloseable {
     /** What a node's tasks share. */
-    record Shared(FileCache cache, Cache<String, Footer> footers) {
+    record Shared(FileCache cache, Cache<String, Footer> footers, HeldFiles held) {
         static Shared of(FileCache cache, long footerBytes) {
-            return new Shared(cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes));
+            return new Shared(cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes), new HeldFiles());
         }
     }
 
@@ -41,14 +41,15 @@ final class OpenFiles implements AutoCloseable {
         void discard(StoredFile file);
     }
 
-    private record Cached(FileCache cache, Deadline deadline) implements Origin {
+    private record Cached(FileCache cache, HeldFiles held, boolean isLookup, Deadline deadline) implements Origin {
         @Override
         public FileSource open(StoredFile file) {
-            return new FileSource(cache, file.key(), file.sizeBytes(), deadline);
+            return isLookup ? held.open(cache, file, deadline) : new FileSource(cache, file.key(), file.sizeBytes(), deadline);
         }
 
         @Override
         public void discard(StoredFile file) {
+            held.letGo(file.key());
             cache.forget(file.key(), file.sizeBytes());
         }
     }
@@ -65,8 +66,8 @@ final class OpenFiles implements AutoCloseable {
         this.sources = files.stream().map(origin::open).toList();
     }
 
-    static Origin inStore(Shared shared, Deadline deadline, Runnable beforeWaiting) {
-        return new Cached(shared.cache().beforeWaiting(beforeWaiting), deadline);
+    static Origin inStore(Shared shared, boolean isLookup, Deadline deadline, Runnable beforeWaiting) {
+        return new Cached(shared.cache().beforeWaiting(beforeWaiting), shared.held(), isLookup, deadline);
     }
 
     /**

@@ -152,7 +152,7 @@ final class TaskRun {
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            OpenFiles.Origin origin = OpenFiles.inStore(tools.files(), exchange.deadline(), this::beforeFetching);
+            OpenFiles.Origin origin = OpenFiles.inStore(tools.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
             Top top = filter.top();
             return top == null ? readFiles(task.files(), task.fileFilter(), origin) : readBestFirst(top, origin);
         };

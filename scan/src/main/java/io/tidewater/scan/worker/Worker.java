@@ -72,6 +72,8 @@ public final class Worker implements AutoCloseable {
         node.background().repeat("Copying long backlogs for scans", sweeper, HotKeys.SWEEP_MILLIS, copies::sweep);
         HotKeys hotKeys = new HotKeys(hotTier, copies, node.bytesFor(MemoryShare.HOT_KEYS));
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS));
+        cache.whenFull(files.held()::letGoOfAll);
+        node.background().repeat("Closing files that lookups read", sweeper, HeldFiles.HOLD_MILLIS, files.held()::letGoOfAll);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
         KeptRollups rollups = new KeptRollups(node.bytesFor(MemoryShare.KEPT_ROLLUPS));
         this.tools = new TaskRun.Tools(
@@ -115,6 +117,7 @@ public final class Worker implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        tools.files().held().letGoOfAll();
     }
 
     private CompletableFuture<Started> start(Task task, String coordinator) {

@@ -24,6 +24,7 @@ final class SparseCache implements FileCache {
     final AtomicInteger leases = new AtomicInteger();
     volatile long capacityBytes = Long.MAX_VALUE;
     volatile boolean storeDown;
+    volatile boolean admitsWholeness;
     volatile boolean announcesWaits;
     volatile Set<String> collected = Set.of();
     volatile Runnable beforeOpen = () -> {};
@@ -71,6 +72,11 @@ final class SparseCache implements FileCache {
             @Override
             public Path path() {
                 return directory.resolve(key);
+            }
+
+            @Override
+            public boolean isWhole() {
+                return admitsWholeness && present.get(key).cardinality() == sizeBytes;
             }
 
             @Override

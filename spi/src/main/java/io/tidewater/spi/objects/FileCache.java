@@ -13,6 +13,11 @@ public interface FileCache {
         /** What this call had to fetch from the store. */
         long fetchedBytes();
 
+        /** Whether the file has no holes, whichever pieces were asked for. */
+        default boolean isWhole() {
+            return false;
+        }
+
         @Override
         void close();
     }
