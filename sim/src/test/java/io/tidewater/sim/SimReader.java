@@ -14,7 +14,6 @@ import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
 import io.tidewater.log.sim.World;
 import io.tidewater.log.sim.Write;
-import io.tidewater.scan.coordinator.PlannedScan;
 import io.tidewater.spi.cluster.ClusterState;
 import java.util.Arrays;
 import java.util.List;

@@ -1,25 +1,25 @@
 package io.tidewater.sim;
 
-import java.util.Map;
-import io.tidewater.scan.coordinator.Course;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Cut;
 import static io.tidewater.log.sim.World.TABLE;
 
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Row;
 import io.tidewater.log.sim.Requests;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.SimNode;
 import io.tidewater.log.sim.World;
+import io.tidewater.scan.coordinator.Course;
 import io.tidewater.scan.coordinator.PlannedScan;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.HotRows;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Makes the moves that the real {@link Course} asks for. A scan that fails is run again, as its client would. */

@@ -144,7 +144,8 @@ public final class Course {
         if (step < WINDOW_ATTEMPTS) {
             return new ReadHot(step);
         }
-        PositionRanges durable = ReadPlanner.split(unread(), latest.round().boundary()).cold();
+        PositionRanges durable =
+                ReadPlanner.split(unread(), latest.round().boundary()).cold();
         if (durable.isEmpty()) {
             setback = null;
         }

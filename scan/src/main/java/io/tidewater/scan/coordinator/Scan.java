@@ -1,14 +1,12 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.Task;
 import io.tidewater.scan.task.ScanProtocol.TaskId;
-import io.tidewater.scan.task.Tiling;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -91,7 +89,9 @@ final class Scan {
         // Given ranges are usually recent. And with no catalog at hand, the hot tier may still hold everything.
         boolean hotFirst = request.only() != null || tools.catalog().knownBoundary(table.id()) == null;
         this.course = new Course(
-                ReadPlanner.wanted(request.cut(), request.only()), hotFirst, TimeUnit.NANOSECONDS.toMillis(deadline.nanos()));
+                ReadPlanner.wanted(request.cut(), request.only()),
+                hotFirst,
+                TimeUnit.NANOSECONDS.toMillis(deadline.nanos()));
         this.rows = new Holdback(tools.holdbackBytes(), null, result::put);
     }
 

@@ -25,6 +25,9 @@ final class BacklogCopies {
     /** Each sweep is {@link HotKeys#SWEEP_MILLIS} after the last, so this is twice the usual time between seals. */
     static final int LATE_SWEEPS = 15;
 
+    /** Rows that are sealed as quickly as they come are not worth copying, however many they are. */
+    private static final int HURRIED_SWEEPS = 2;
+
     private static final int MAX_IDLE_SWEEPS = 600;
 
     /** Copying stops while the disk has less room than this many stretches, which leaves it to the log. */
@@ -39,10 +42,11 @@ final class BacklogCopies {
     private final Parts parts;
     private final Map<Long, Watch> tables = new ConcurrentHashMap<>();
 
-    /** A table that has been read. But for the volatile field, sweeps own it. */
+    /** A table that has been read. But for the volatile fields, sweeps own it. */
     private static final class Watch {
         final TableCopies copies;
         volatile boolean read;
+        volatile boolean hurried;
         int idleSweeps;
         long @Nullable [] lastBoundary;
 
@@ -65,6 +69,14 @@ final class BacklogCopies {
         Watch table = tables.computeIfAbsent(tableId, _ -> new Watch(new TableCopies(parts.hotTier(), tableId)));
         table.read = true;
         return table.copies.open(wanted);
+    }
+
+    /** Says that lookups have to read the backlog in full, as after a restart, so that it is copied without the usual wait. */
+    void hurry(long tableId) {
+        Watch table = tables.get(tableId);
+        if (table != null) {
+            table.hurried = true;
+        }
     }
 
     /** By partition, the position up to which lookups need not read the log, or null if that is unknown. */
@@ -115,10 +127,13 @@ final class BacklogCopies {
         PositionRanges backlog =
                 PositionRanges.between(boundary, parts.hotTier().ledPositions(tableId));
         table.waiting = table.waiting.intersect(backlog);
+        boolean hurried = table.hurried;
+        table.hurried = false;
         if (table.waiting.isEmpty()) {
             table.waiting = backlog;
             table.waitedSweeps = 0;
-        } else if (++table.waitedSweeps >= LATE_SWEEPS && table.idleSweeps < MAX_IDLE_SWEEPS) {
+        } else if (++table.waitedSweeps >= (hurried ? HURRIED_SWEEPS : LATE_SWEEPS)
+                && table.idleSweeps < MAX_IDLE_SWEEPS) {
             while (!Thread.currentThread().isInterrupted()
                     && hasRoom()
                     && copyStretch(tableId, table.copies, backlog)) {

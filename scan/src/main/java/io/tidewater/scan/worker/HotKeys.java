@@ -31,9 +31,18 @@ final class HotKeys {
         this.freeBytes = new AtomicLong(maxBytes);
     }
 
-    /** The part of {@code wanted} that may hold the filter's keys. The rest is known to hold none. */
-    PositionRanges candidates(long tableId, Column key, RowFilter filter, PositionRanges wanted) {
-        return tables.computeIfAbsent(tableId, Table::new).candidates(key, filter, wanted);
+    /**
+     * The part of {@code wanted} that may hold the filter's keys. The rest is known to hold none. Lookups that meet a long backlog
+     * index it together, so it is read once, and what one has done outlasts its timeout.
+     *
+     * @param check runs now and then, and throws to stop
+     */
+    PositionRanges candidates(long tableId, Column key, RowFilter filter, PositionRanges wanted, Runnable check) {
+        Table table = tables.computeIfAbsent(tableId, Table::new);
+        while (table.step(key, wanted)) {
+            check.run();
+        }
+        return table.candidates(key, filter, wanted);
     }
 
     /** Forgets rows that were durable or copied at the previous sweep, since coordinators may be a version behind. */
@@ -54,19 +63,28 @@ final class HotKeys {
             this.tableId = tableId;
         }
 
-        synchronized PositionRanges candidates(Column key, RowFilter filter, PositionRanges wanted) {
+        /** Indexes some of the wanted rows, and returns whether another step could index more. */
+        synchronized boolean step(Column key, PositionRanges wanted) {
             if (idleSweeps > MAX_IDLE_SWEEPS) {
-                return wanted;
+                return false;
             }
             idleSweeps = 0;
             PositionRanges fresh = wanted.minus(indexed).minus(forgotten);
-            if (!fresh.isEmpty() && freeBytes.get() > 0) {
-                // Others wait for this lock, so a long backlog is indexed a step with each lookup.
-                try (HotRows rows = hotTier.pin(tableId, fresh, 4 * TaskRun.PIN_STEP_BYTES)) {
-                    addAll(key, rows);
-                }
+            if (fresh.isEmpty()) {
+                return false;
             }
-            return wanted.minus(indexed.minus(index.find(key, filter)));
+            if (freeBytes.get() <= 0) {
+                copies.hurry(tableId);
+                return false;
+            }
+            try (HotRows rows = hotTier.pin(tableId, fresh, TaskRun.PIN_STEP_BYTES)) {
+                addAll(key, rows);
+                return !rows.covered().isEmpty() && !rows.covered().equals(fresh);
+            }
+        }
+
+        synchronized PositionRanges candidates(Column key, RowFilter filter, PositionRanges wanted) {
+            return idleSweeps > MAX_IDLE_SWEEPS ? wanted : wanted.minus(indexed.minus(index.find(key, filter)));
         }
 
         /** Rows that the budget has no room for stay unindexed, so every lookup reads them. */

@@ -24,7 +24,8 @@ final class OpenFiles implements AutoCloseable {
     /** What a node's tasks share. */
     record Shared(FileCache cache, Cache<String, Footer> footers, HeldFiles held) {
         static Shared of(FileCache cache, long footerBytes) {
-            return new Shared(cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes), new HeldFiles());
+            return new Shared(
+                    cache, Caches.ofBytes(footerBytes, Duration.ofMinutes(5), Footer::weightBytes), new HeldFiles());
         }
     }
 
@@ -44,7 +45,9 @@ final class OpenFiles implements AutoCloseable {
     private record Cached(FileCache cache, HeldFiles held, boolean isLookup, Deadline deadline) implements Origin {
         @Override
         public FileSource open(StoredFile file) {
-            return isLookup ? held.open(cache, file, deadline) : new FileSource(cache, file.key(), file.sizeBytes(), deadline);
+            return isLookup
+                    ? held.open(cache, file, deadline)
+                    : new FileSource(cache, file.key(), file.sizeBytes(), deadline);
         }
 
         @Override

@@ -152,7 +152,8 @@ final class TaskRun {
     private Tier readCold() {
         Supplier<Tier> read = () -> {
             exchange.check();
-            OpenFiles.Origin origin = OpenFiles.inStore(tools.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
+            OpenFiles.Origin origin =
+                    OpenFiles.inStore(tools.files(), job.key() != null, exchange.deadline(), this::beforeFetching);
             Top top = filter.top();
             return top == null ? readFiles(task.files(), task.fileFilter(), origin) : readBestFirst(top, origin);
         };
@@ -209,7 +210,8 @@ final class TaskRun {
     private PositionRanges candidatesIn(PositionRanges ranges) {
         if (job.key() != null) {
             long startNanos = System.nanoTime();
-            PositionRanges candidates = tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges);
+            PositionRanges candidates =
+                    tools.hotKeys().candidates(job.tableId(), job.key(), filter, ranges, exchange::check);
             indexMicros = microsSince(startNanos);
             return candidates;
         }

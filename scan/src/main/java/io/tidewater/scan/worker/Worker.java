@@ -73,7 +73,8 @@ public final class Worker implements AutoCloseable {
         HotKeys hotKeys = new HotKeys(hotTier, copies, node.bytesFor(MemoryShare.HOT_KEYS));
         OpenFiles.Shared files = OpenFiles.Shared.of(cache, node.bytesFor(MemoryShare.FILE_FOOTERS));
         cache.whenFull(files.held()::letGoOfAll);
-        node.background().repeat("Closing files that lookups read", sweeper, HeldFiles.HOLD_MILLIS, files.held()::letGoOfAll);
+        node.background()
+                .repeat("Closing files that lookups read", sweeper, HeldFiles.HOLD_MILLIS, files.held()::letGoOfAll);
         long maxRollupRows = node.cores() > ROLLUP_WORTH_CORES ? MAX_ROLLUP_ROWS : Long.MAX_VALUE;
         KeptRollups rollups = new KeptRollups(node.bytesFor(MemoryShare.KEPT_ROLLUPS));
         this.tools = new TaskRun.Tools(

@@ -87,6 +87,17 @@ class LookupScanTest extends ScanFixture {
     }
 
     @Test
+    void theFirstLookupInALongBacklogIndexesAllOfIt() {
+        write(2_000, 3);
+        nodes.forEach(node -> node.pinsInSteps = true);
+        ColumnFilter key = new ColumnFilter(KEY.fieldId(), 7L, 7L, List.of());
+        Scans.Result result = scan(new ScanRequest(table.cut(), null, COLUMNS, List.of(key), null));
+
+        assertThat(sorted(result)).isNotEmpty();
+        assertThat(result.statistics().hot().rows()).isLessThan(100);
+    }
+
+    @Test
     void aLateBacklogIsLookedUpInCopiesWhichGoOnceItIsDurable() {
         write(150, 3_000);
         assertExact(table.cut());
@@ -145,7 +156,7 @@ class LookupScanTest extends ScanFixture {
             RowFilter filter = new RowFilter(
                     COLUMNS, List.of(new ColumnFilter(KEY.fieldId(), key, key, List.of())), COLUMNS, _ -> {});
             PositionRanges wanted = PositionRanges.upTo(table.cut().positions());
-            for (HotBatch rows : table.rowsIn(wanted.minus(keys.candidates(1, KEY, filter, wanted)))) {
+            for (HotBatch rows : table.rowsIn(wanted.minus(keys.candidates(1, KEY, filter, wanted, () -> {})))) {
                 ColumnVector skipped = rows.batch().column(0);
                 assertThat(IntStream.range(rows.fromRow(), rows.toRow()).anyMatch(row -> skipped.longAt(row) == key))
                         .isFalse();

@@ -4,7 +4,6 @@ import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.scan.task.Tiling;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.DataFile;
 import java.util.List;
@@ -33,7 +32,11 @@ public final class PlannedScan {
 
     public static Round begin(Course course, long version, long[] boundary, ClusterState state, int attempt) {
         ReadPlanner.Split split = course.beginRound(version, boundary);
-        return new Round(assignHot(split.hot(), state, attempt), split.cold(), split.fileFilter(), split.skippedThrough(boundary));
+        return new Round(
+                assignHot(split.hot(), state, attempt),
+                split.cold(),
+                split.fileFilter(),
+                split.skippedThrough(boundary));
     }
 
     public static Map<String, PositionRanges> assignHot(PositionRanges hot, ClusterState state, int attempt) {
@@ -41,7 +44,8 @@ public final class PlannedScan {
     }
 
     /** The files of each task. */
-    public static List<List<DataFile>> tasks(List<DataFile> files, ClusterState state, String coordinator, long cacheBytes) {
+    public static List<List<DataFile>> tasks(
+            List<DataFile> files, ClusterState state, String coordinator, long cacheBytes) {
         List<FilePart> whole = files.stream().map(FilePart::whole).toList();
         FileQueue queue = new FileQueue(
                 ReadPlanner.assignFiles(whole, state.members(), Set.of(), coordinator),
