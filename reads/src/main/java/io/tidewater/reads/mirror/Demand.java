@@ -54,7 +54,7 @@ final class Demand {
     void read(long since, boolean served, int owners) {
         now.reads++;
         readsThisSecond++;
-        ownerWeight = owners;
+        ownerWeight = Math.max(ownerWeight, owners);
         if (served) {
             now.oldestServed = Math.min(now.oldestServed, since);
         } else {
@@ -80,6 +80,7 @@ final class Demand {
             periodMillis = nowMillis;
             before = now.reads == 0 ? before : now;
             before.misses = now.misses;
+            ownerWeight = 0;
             now = new Period();
         }
     }

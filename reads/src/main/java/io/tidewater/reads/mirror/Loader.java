@@ -56,7 +56,7 @@ final class Loader {
             for (ColumnBatch batch = batches.next(); batch != null; batch = batches.next()) {
                 entries.at = 0;
                 extractor.addMade(batch, since, entries);
-                rows.add(entries.array, entries.at);
+                rows.add(entries.array, entries.at, RowsByKey.PARTS);
                 readBytes += batch.sizeBytes();
                 progress.check(readBytes, rows.sizeBytes());
             }

@@ -26,6 +26,18 @@ final class MirrorProtocol {
     /** @param restMillis for how long the owner will have no mirror that could answer */
     record Reply(@Nullable Found found, int restMillis) {}
 
+    record Follow(Topic topic, long since, Changes.Place place) {}
+
+    /** @param root has the cut, and no rows */
+    record Followed(Changes.@Nullable Update update, Reply root) {}
+
+    private static final Codec<Changes.Place> PLACE = Codecs.of(
+            (place, out) ->
+                    out.writeLong(place.rootId()).writeLong(place.count()).writeInt(place.parts()),
+            in -> new Changes.Place(in.readLong(), in.readLong(), in.readInt()));
+
+    private static final Codec<List<byte[]>> ENTRIES = Codecs.listOf(Codecs.BYTES);
+
     private static final Codec<Topic> TOPIC =
             Codecs.of((topic, out) -> Codecs.BYTES.encode(topic.bytes, out), in -> Topic.of(Codecs.BYTES.decode(in)));
 
@@ -116,7 +128,36 @@ final class MirrorProtocol {
                     in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong())),
             Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply));
 
+    static final Method<Follow, Followed> FOLLOW = new Method<>(
+            803,
+            "follow",
+            Method.Lane.READS,
+            Codecs.of(
+                    (follow, out) -> {
+                        TOPIC.encode(follow.topic(), out);
+                        PLACE.encode(follow.place(), out.writeLong(follow.since()));
+                    },
+                    in -> new Follow(TOPIC.decode(in), in.readLong(), PLACE.decode(in))),
+            Codecs.of(
+                    MirrorProtocol::encodeFollowed,
+                    in -> new Followed(
+                            in.readBoolean()
+                                    ? new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in))
+                                    : null,
+                            decodeReply(in))));
+
     private MirrorProtocol() {}
+
+    private static void encodeFollowed(Followed followed, ByteBuf out) {
+        Changes.Update update = followed.update();
+        out.writeBoolean(update != null);
+        if (update != null) {
+            PLACE.encode(update.place(), out);
+            ENTRIES.encode(update.entries(), out);
+            Codecs.BYTES.encode(update.rows(), out);
+        }
+        encodeReply(followed.root(), out);
+    }
 
     private static void encodeReply(Reply reply, ByteBuf out) {
         Found found = reply.found();

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * work is done on one thread, which also has the sockets for it.
  */
 public final class MirrorService implements AutoCloseable {
-    private static final long FIND_MILLIS = 3_000;
+    private static final long FIND_MILLIS = 2_000;
+
+    /** One branch stands for so many reads that its owner builds a root at once. */
+    private static final int BRANCH_WEIGHT = 1_000;
 
     /** An owner's twin is asked too once it takes twice as long as is usual, and at least this long. */
     private static final long LEAST_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -41,13 +44,16 @@ public final class MirrorService implements AutoCloseable {
         }
     }
 
+    /** The owners of all of a subject, whose roots the branches copy, and those of its shards, who answer other nodes' reads. */
+    private record Placement(Shard whole, List<Shard> shards) {}
+
     private final Sources sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
     private final Mirrors mirrors;
 
     // Owned by the loop.
-    private final Map<Topic, List<Shard>> shards = new HashMap<>();
+    private final Map<Topic, Placement> placements = new HashMap<>();
     private Map<String, Member> members = Map.of();
     private long usualNanos;
 
@@ -56,28 +62,48 @@ public final class MirrorService implements AutoCloseable {
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         this.mirrors = new Mirrors(sources, loop, loaders);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
+        sources.node().peers().serve(MirrorProtocol.FOLLOW, (follow, _) -> feedBranch(follow));
     }
 
     /** Any thread may call. */
     public void find(Wanted wanted, int timeoutMillis, Found.Listener listener) {
         // The other half is for the general path.
-        long untilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(FIND_MILLIS, timeoutMillis / 2));
-        loop.execute(() -> {
-            Shard shard = shardOf(wanted);
-            int owners = shard != null
-                            && shard.topic.equals(wanted.topic())
-                            && shard.owners.contains(sources.node().nodeId())
-                    ? shard.owners.size()
-                    : 0;
-            if (mirrors.find(wanted, owners, untilNanos, listener)) {
-                return;
-            }
-            if (shard == null || owners > 0 || shard.owners.isEmpty() || System.nanoTime() - shard.restUntilNanos < 0) {
-                listener.accept(null);
-            } else {
-                new Errand(shard, new Wanted(shard.topic, wanted.keys(), wanted.since()), listener).askNext();
-            }
-        });
+        long untilNanos =
+                System.nanoTime() + Math.min(Mirror.WAIT_NANOS, TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2));
+        loop.execute(() -> route(wanted, untilNanos, listener));
+    }
+
+    private void route(Wanted wanted, long untilNanos, Found.Listener listener) {
+        Placement placement = placementOf(wanted.topic());
+        String self = sources.node().nodeId();
+        List<String> roots = placement.whole().owners;
+        boolean isOwner = roots.contains(self);
+        int side = self.hashCode() & 1;
+        // Without a twin to turn to, a branch would wait for its root's every pause.
+        String upstream = isOwner || roots.size() < 2 ? null : roots.get(side);
+        boolean ownsAll = isOwner && placement.shards().size() == 1;
+        Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? roots.size() : 0, upstream);
+        Shard shard = shardOf(wanted, placement.shards());
+        if (mirror instanceof BranchMirror) {
+            mirror.find(wanted, untilNanos, found -> {
+                if (found == null) {
+                    new Errand(placement.whole(), wanted, listener, 1 - side).askNext();
+                } else {
+                    listener.accept(found);
+                }
+            });
+        } else if (mirror != null) {
+            mirror.find(wanted, untilNanos, listener);
+        } else if (shard == null || ownsAll || System.nanoTime() - shard.restUntilNanos < 0) {
+            listener.accept(null);
+        } else {
+            new Errand(
+                            shard,
+                            new Wanted(shard.topic, wanted.keys(), wanted.since()),
+                            listener,
+                            ThreadLocalRandom.current().nextInt(2))
+                    .askNext();
+        }
     }
 
     /** What was found was not enough, and a mirror from this time on would have been. Any thread may call. */
@@ -92,31 +118,57 @@ public final class MirrorService implements AutoCloseable {
 
     private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
-        long untilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(FIND_MILLIS);
-        Found.Listener answer = found ->
-                reply.complete(new MirrorProtocol.Reply(found, found == null ? mirrors.restMillis(wanted.topic()) : 0));
         int shardCount = wanted.topic().subject.shardCount();
-        if (!mirrors.find(wanted, shardCount == 1 ? 1 : 2 * shardCount, untilNanos, answer)) {
-            answer.accept(null);
+        Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), shardCount == 1 ? 1 : 2 * shardCount, null);
+        if (mirror == null) {
+            reply.complete(refusal(wanted.topic()));
+        } else {
+            mirror.find(
+                    wanted,
+                    System.nanoTime() + Mirror.WAIT_NANOS,
+                    found -> reply.complete(new MirrorProtocol.Reply(found, 0)));
         }
         return reply;
     }
 
-    /** Null if the keys lie in several, whose cuts would differ. */
-    @SuppressWarnings("ReferenceEquality") // Unchanged members are shared between states.
-    private @Nullable Shard shardOf(Wanted wanted) {
-        ClusterState state = sources.cluster().state();
-        if (state.members() != members || shards.size() > 1_024) {
-            members = state.members();
-            shards.clear();
+    private CompletableFuture<MirrorProtocol.Followed> feedBranch(MirrorProtocol.Follow follow) {
+        CompletableFuture<MirrorProtocol.Followed> reply = new CompletableFuture<>();
+        if (mirrors.having(follow.topic(), follow.since(), BRANCH_WEIGHT, null) instanceof RootMirror root) {
+            root.afterRound(
+                    follow.since(),
+                    found -> reply.complete(new MirrorProtocol.Followed(
+                            found == null ? null : root.changesFor(follow.place()),
+                            new MirrorProtocol.Reply(found, 0))));
+        } else {
+            reply.complete(new MirrorProtocol.Followed(null, refusal(follow.topic())));
         }
-        List<Shard> all = shards.computeIfAbsent(wanted.topic(), whole -> {
+        return reply;
+    }
+
+    private MirrorProtocol.Reply refusal(Topic topic) {
+        return new MirrorProtocol.Reply(null, mirrors.restMillis(topic));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Unchanged members are shared between states.
+    private Placement placementOf(Topic topic) {
+        ClusterState state = sources.cluster().state();
+        if (state.members() != members || placements.size() > 1_024) {
+            members = state.members();
+            placements.clear();
+        }
+        return placements.computeIfAbsent(topic, whole -> {
             int count = Owners.shardCount(state, whole.subject);
-            return IntStream.range(0, count)
-                    .mapToObj(shard -> whole.subject.inShard(shard, count))
-                    .map(subject -> new Shard(Topic.of(subject), Owners.of(state, subject)))
-                    .toList();
+            return new Placement(
+                    new Shard(whole, Owners.of(state, whole.subject)),
+                    IntStream.range(0, count)
+                            .mapToObj(shard -> whole.subject.inShard(shard, count))
+                            .map(subject -> new Shard(Topic.of(subject), Owners.of(state, subject)))
+                            .toList());
         });
+    }
+
+    /** Null if the keys lie in several, whose cuts would differ. */
+    private static @Nullable Shard shardOf(Wanted wanted, List<Shard> all) {
         int shard = Subject.shardOf(wanted.keys()[0], all.size());
         for (long key : wanted.keys()) {
             if (Subject.shardOf(key, all.size()) != shard) {
@@ -131,7 +183,7 @@ public final class MirrorService implements AutoCloseable {
         private final Shard shard;
         private final Wanted wanted;
         private final Found.Listener listener;
-        private final int first = ThreadLocalRandom.current().nextInt(2);
+        private final int first;
         private final long beganNanos = System.nanoTime();
         private int asked;
         private int refused;
@@ -139,7 +191,8 @@ public final class MirrorService implements AutoCloseable {
         private boolean done;
         private @Nullable Future<?> timer;
 
-        Errand(Shard shard, Wanted wanted, Found.Listener listener) {
+        Errand(Shard shard, Wanted wanted, Found.Listener listener, int first) {
+            this.first = first;
             this.shard = shard;
             this.wanted = wanted;
             this.listener = listener;

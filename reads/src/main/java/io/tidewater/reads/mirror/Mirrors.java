@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +43,10 @@ final class Mirrors {
         final Demand demand = new Demand(Threads.nowMillis());
         final AtomicLong loadedBytes = new AtomicLong();
         boolean isBuilding;
+
+        /** The owner whose root a mirror here would copy, or null if it would be a root itself. */
+        @Nullable
+        String upstream;
 
         @Nullable
         Mirror serving;
@@ -84,28 +87,30 @@ final class Mirrors {
     }
 
     /**
-     * Counts a read, and takes it if a mirror has its rows.
+     * Counts a read of the rows from a time on, and gives the mirror that can answer it.
      *
      * @param owners see {@link Demand#read}
+     * @return null if no mirror has them
      */
-    boolean find(Wanted wanted, int owners, long untilNanos, Found.Listener listener) {
-        Slot slot = slots.get(wanted.topic());
+    @Nullable
+    Mirror having(Topic topic, long since, int owners, @Nullable String upstream) {
+        Slot slot = slots.get(topic);
         if (slot == null) {
             if (slots.size() >= MAX_SUBJECTS) {
-                return false;
+                return null;
             }
             slot = new Slot();
-            slots.put(wanted.topic(), slot);
+            slots.put(topic, slot);
             keepTicking();
         }
+        slot.upstream = upstream;
         Mirror mirror = slot.serving;
-        if (mirror == null || wanted.since() < mirror.since()) {
-            slot.demand.read(wanted.since(), false, owners);
-            return false;
+        if (upstream == null && mirror instanceof BranchMirror) {
+            mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "This node has become an owner"));
         }
-        slot.demand.read(wanted.since(), true, owners);
-        mirror.find(wanted, untilNanos, listener);
-        return true;
+        boolean served = mirror != null && mirror.failure() == null && since >= mirror.since();
+        slot.demand.read(since, served, owners);
+        return served ? mirror : null;
     }
 
     /** What a mirror gave was not enough for a read, which needs the rows from this time on. */
@@ -182,41 +187,41 @@ final class Mirrors {
 
     private void build(Topic topic, Slot slot, long since) {
         slot.isBuilding = true;
-        loader.chooseCut(topic.subject)
-                .thenComposeAsync(cut -> follow(topic, slot, cut, since), loop)
+        String upstream = slot.upstream;
+        CompletableFuture<Mirror> begun = upstream == null
+                ? loader.chooseCut(topic.subject).thenApplyAsync(cut -> beginRoot(topic, slot, cut, since), loop)
+                : CompletableFuture.completedFuture(
+                        new BranchMirror(sources.node().peers(), puller, topic, since, upstream));
+        begun.thenCompose(mirror -> {
+                    slot.building = mirror;
+                    mirror.wantRound();
+                    return mirror.loaded;
+                })
                 .whenCompleteAsync(
-                        (rows, problem) -> {
-                            Mirror built = slot.building;
+                        (_, problem) -> {
+                            if (problem == null) {
+                                // The one before answers the reads that it has, and is then never asked again.
+                                slot.serving = slot.building;
+                                slot.demand.endAttempt(Threads.nowMillis(), false);
+                            } else {
+                                end(topic, slot, TidewaterException.from(problem));
+                            }
                             slot.building = null;
                             slot.isBuilding = false;
                             slot.loadedBytes.set(0);
-                            if (problem == null && built != null && built.failure() == null) {
-                                built.serve(rows);
-                                // The one before answers the reads that it has, and is then never asked again.
-                                slot.serving = built;
-                                slot.demand.endAttempt(Threads.nowMillis(), false);
-                                return;
-                            }
-                            TidewaterException failure = problem == null
-                                    ? Objects.requireNonNull(
-                                            Objects.requireNonNull(built).failure())
-                                    : TidewaterException.from(problem);
-                            Optional.ofNullable(built).ifPresent(mirror -> mirror.end(failure));
-                            end(topic, slot, failure);
                         },
                         loop);
     }
 
-    private CompletableFuture<RowsByKey> follow(Topic topic, Slot slot, Cut cut, long since) {
+    private Mirror beginRoot(Topic topic, Slot slot, Cut cut, long since) {
         if (cut.schemaVersion() != topic.subject.schemaVersion() || !slot.equals(slots.get(topic))) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
-        Mirror mirror = new Mirror(sources, puller, loop, topic, cut, since);
-        slot.building = mirror;
+        RootMirror mirror = new RootMirror(sources, puller, topic, cut, since);
         CompletableFuture<Void> weighed = new CompletableFuture<>();
-        loop.schedule(() -> mirror.afterRound(() -> weighed.complete(null)), TRIAL_MILLIS, TimeUnit.MILLISECONDS);
+        loop.schedule(() -> mirror.afterRound(since, _ -> weighed.complete(null)), TRIAL_MILLIS, TimeUnit.MILLISECONDS);
         long beganMillis = Threads.nowMillis();
-        return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
+        weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
                 .thenApplyAsync(
                         _ -> {
                             RowsByKey rows = loader.load(topic.layout, cut, since, (readBytes, keptBytes) -> {
@@ -229,7 +234,15 @@ final class Mirrors {
                             mirror.addEarly(rows);
                             return rows;
                         },
-                        loaders);
+                        loaders)
+                .thenAcceptAsync(mirror::serve, loop)
+                .exceptionallyAsync(
+                        problem -> {
+                            mirror.end(TidewaterException.from(problem));
+                            return null;
+                        },
+                        loop);
+        return mirror;
     }
 
     /** Guesses a table's size from the rate of its new rows, which spares a scan that could only fail. A view's rows merge. */
@@ -238,7 +251,7 @@ final class Mirrors {
         if (subject.viewId() == 0 && mirror.since() != Subject.ALWAYS) {
             double spanMillis = System.currentTimeMillis() - (double) mirror.since() * subject.microsPerTime() / 1_000;
 
-            double expectedBytes = mirror.pulledBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
+            double expectedBytes = mirror.sizeBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
             // An entry's key is kept only once.
             if (expectedBytes * 2 / 3 > maxBytes - usedBytes) {
                 throw tooLarge();

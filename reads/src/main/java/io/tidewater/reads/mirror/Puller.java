@@ -26,18 +26,18 @@ final class Puller {
     private static final int UNPACED_NODES = 4;
 
     /** Rounds are this far apart for each further node, which keeps their share of the CPU the same at any size. */
-    private static final long GAP_NANOS_PER_NODE = 300_000;
+    private static final long GAP_NANOS_PER_NODE = 150_000;
 
     private static final long RELAYED_GAP_NANOS = 10_000_000;
     private static final long CALL_MILLIS = 1_000;
 
     private final Sources sources;
-    private final EventExecutor loop;
+    final EventExecutor loop;
     private final PullServer own;
     private final LongAdder rounds;
     private final LongAdder followerAsks;
-    private List<Runnable> starts = new ArrayList<>();
-    private long startedNanos = System.nanoTime();
+    private final Pace roots = new Pace();
+    private final Pace branches = new Pace();
 
     Puller(Sources sources, EventExecutor loop) {
         this.sources = sources;
@@ -47,7 +47,7 @@ final class Puller {
         peers.serve(MirrorProtocol.PULL, (whole, _) -> own.pull(whole.pull(), whole.part()));
         peers.fanout().serve(MirrorProtocol.RELAYED_PULL, (pull, part, _) -> own.pull(pull, part));
         Metrics metrics = sources.node().metrics();
-        rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked every leader for new rows");
+        rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
         followerAsks =
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
     }
@@ -57,15 +57,14 @@ final class Puller {
         return TimeUnit.MILLISECONDS.toNanos(Math.clamp(10L * nodeCount(), 400, 2_000));
     }
 
-    /** Runs it with the next rounds. */
-    void soon(Runnable start) {
-        starts.add(start);
-        if (starts.size() == 1) {
-            int nodes = nodeCount();
-            long gapNanos = nodes > MAX_DIRECT_NODES ? RELAYED_GAP_NANOS : GAP_NANOS_PER_NODE * (nodes - UNPACED_NODES);
-            // Even without a delay, a scheduled task lets the loop read its sockets first.
-            loop.schedule(
-                    this::startAll, Math.max(0, startedNanos + gapNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+    /** Runs it with the next rounds of its kind. A branch's round lasts as long as its root's, which paces it. */
+    void soon(boolean ofRoot, Runnable start) {
+        int nodes = nodeCount();
+        if (ofRoot) {
+            roots.add(
+                    start, nodes > MAX_DIRECT_NODES ? RELAYED_GAP_NANOS : GAP_NANOS_PER_NODE * (nodes - UNPACED_NODES));
+        } else {
+            branches.add(start, 0);
         }
     }
 
@@ -112,12 +111,26 @@ final class Puller {
         answer.whenCompleteAsync((value, failure) -> listener.hear(ask, value, failure), loop);
     }
 
-    private void startAll() {
-        startedNanos = System.nanoTime();
-        List<Runnable> due = starts;
-        starts = new ArrayList<>();
-        rounds.add(due.size());
-        due.forEach(Runnable::run);
+    private final class Pace {
+        private List<Runnable> starts = new ArrayList<>();
+        private long startedNanos = System.nanoTime();
+
+        void add(Runnable start, long gapNanos) {
+            starts.add(start);
+            if (starts.size() == 1) {
+                // Even without a delay, a scheduled task lets the loop read its sockets first.
+                loop.schedule(
+                        this::startAll, Math.max(0, startedNanos + gapNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
+            }
+        }
+
+        private void startAll() {
+            startedNanos = System.nanoTime();
+            List<Runnable> due = starts;
+            starts = new ArrayList<>();
+            rounds.add(due.size());
+            due.forEach(Runnable::run);
+        }
     }
 
     private int nodeCount() {

@@ -8,6 +8,7 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.plan.Step;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,11 @@ public final class RowsByKey {
     /** Merging this much holds up every read for a few milliseconds. */
     private static final int MOST_MERGED_BYTES = 1 << 20;
 
+    /** Undoes {@link #mix}. */
+    private static final long UNMIX = BigInteger.valueOf(Values.GOLDEN_RATIO)
+            .modInverse(BigInteger.ONE.shiftLeft(64))
+            .longValue();
+
     private final RowLayout layout;
     private final Step.@Nullable Group merge;
     private final List<LongObjectHashMap<byte[]>> parts =
@@ -55,13 +61,29 @@ public final class RowsByKey {
         return sizeBytes;
     }
 
-    /** Adds an {@link Extractor}'s entries. */
-    public void add(byte[] entries, int length) {
+    /** Adds an {@link Extractor}'s entries, as far as their keys lie in the first parts. */
+    public void add(byte[] entries, int length, int partCount) {
         for (int at = 0; at < length; ) {
             long key = (long) Bytes.LONG.get(entries, at);
             int size = layout.sizeAt(entries, at + Long.BYTES);
-            append(key, entries, at + Long.BYTES, size);
+            if (mix(key) >>> 56 < partCount) {
+                append(key, entries, at + Long.BYTES, size);
+            }
             at += Long.BYTES + size;
+        }
+    }
+
+    /** Gives one part's rows as entries. */
+    public void writePart(int part, Bytes out) {
+        for (var entry : parts.get(part).entries()) {
+            byte[] rows = entry.value();
+            for (int at = HEADER_BYTES, size; at < used(rows); at += size) {
+                size = layout.sizeAt(rows, at);
+                out.reserve(Long.BYTES);
+                Bytes.LONG.set(out.array, out.at, entry.key() * UNMIX);
+                out.at += Long.BYTES;
+                out.write(rows, at, size);
+            }
         }
     }
 

@@ -66,7 +66,7 @@ class RowsByKeyTest {
         Bytes entries = new Bytes();
         new Extractor(layout).addHot(List.of(new HotBatch(0, 1, batch.build(), 0, 50 * KEYS)), Subject.ALWAYS, entries);
         RowsByKey rows = new RowsByKey(layout);
-        rows.add(entries.array, entries.at);
+        rows.add(entries.array, entries.at, RowsByKey.PARTS);
         return rows;
     }
 }

@@ -1,0 +1,67 @@
+package io.tidewater.reads.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.columns.vector.Bytes;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.reads.rows.Extractor;
+import io.tidewater.reads.rows.KeyRows;
+import io.tidewater.reads.rows.RowLayout;
+import io.tidewater.reads.rows.RowsByKey;
+import io.tidewater.reads.rows.Subject;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ChangesTest {
+    private static final List<Column> COLUMNS =
+            List.of(new Column(3, "k", ColumnType.BIGINT, true), new Column(4, "v", ColumnType.BIGINT, true));
+    private static final RowLayout LAYOUT = new RowLayout(new Subject(1, 1, 0, null, COLUMNS, 0, -1, 0, 1));
+    private static final int KEYS = 5_000;
+
+    private final RowsByKey root = new RowsByKey(LAYOUT);
+    private final Changes changes = new Changes(1);
+    private final Random random = new Random(1);
+
+    @Test
+    void aBranchThatLoadsOverManyRoundsAndMissesSomeHasEachOfTheRootsRowsOnce() {
+        round(300_000);
+        RowsByKey branch = new RowsByKey(LAYOUT);
+        Changes.Place place = Changes.Place.START;
+
+        for (int calls = 0; calls < 20; calls++) {
+            IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> round(500));
+            Changes.Update update = changes.after(place, root);
+            assertThat(calls > 2 || update.place().parts() < RowsByKey.PARTS)
+                    .as("loading takes rounds")
+                    .isTrue();
+            update.applyTo(branch, place);
+            place = update.place();
+        }
+
+        for (long key = -KEYS; key < 0; key++) {
+            assertThat(bytesOf(branch.find(key))).isEqualTo(bytesOf(root.find(key)));
+        }
+        assertThat(new Changes(2).after(place, root)).as("another root").isNull();
+        IntStream.range(0, 12).forEach(_ -> round(100_000));
+        assertThat(changes.after(place, root)).as("too far behind").isNull();
+    }
+
+    private void round(int rows) {
+        BatchBuilder batch = new BatchBuilder(COLUMNS);
+        IntStream.range(0, rows).forEach(_ -> batch.addRow(-1L - random.nextInt(KEYS), random.nextLong()));
+        Bytes entries = new Bytes();
+        new Extractor(LAYOUT).addMade(batch.build(), Subject.ALWAYS, entries);
+        changes.nextRound();
+        root.add(entries.array, entries.at, RowsByKey.PARTS);
+        changes.add(Arrays.copyOf(entries.array, entries.at));
+    }
+
+    private static byte[] bytesOf(KeyRows rows) {
+        return Arrays.copyOfRange(rows.bytes(), rows.from(), rows.to());
+    }
+}
