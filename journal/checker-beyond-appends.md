@@ -52,6 +52,9 @@ No run caught 0.2.0 acknowledging a lost row as `durable`, which it can do. One 
 With all the old disks put back after a restore, the replaced cluster acknowledged one write as `replicated`, and it was lost. The store was reachable, but the cores were
 overloaded. The logs show a new controller leader that registered the nodes at once. In the code, it granted leases without waiting for its first read of the cluster's record.
 
+Half an hour of all the other faults on five nodes found nothing, at an earlier commit. Its four cores were saturated, and for nine minutes shared with a second run, so it
+made only 9,808 lookups that succeeded. The nodes ran without the optimizing compiler.
+
 ## Our own mistakes
 
 - A crowd of lookups ran on threads that the end of a run did not interrupt. They met a closed client, which counted as four violations.
