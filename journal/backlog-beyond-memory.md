@@ -41,7 +41,7 @@ of heap before, and about 35 MB now. That is arithmetic; the paging is tested in
 
 ## Result
 
-The same outage then passed on 48 machines ([figures](../docs/overload.md#a-budget-with-room)), with backlogs of up to twice their memory and lookups as fast as before it.
+The same outage then passed on 48 machines ([figures](runs-outages.md#a-budget-with-room)), with backlogs of up to twice their memory and lookups as fast as before it.
 That run showed four things that no small one had:
 
 - For 80 s after the kill, lookups took over 10 s, though the two new leaders had their copies after 30 s. My guess is hedging: a slow task also goes to a follower, which has

@@ -1,7 +1,7 @@
 # Reading two years of history
 
 **Targets,** for a billion rows and a store that takes 50 ms: one meter's month in 500 ms uncached and 50 ms cached, and a cached scan
-within 1.2 times DuckDB alone. The [current figures](../docs/history.md#a-billion-rows) are in the manual.
+within 1.2 times DuckDB alone. The [figures](runs-history.md#a-billion-rows) have a page of their own.
 
 | Run | Month, uncached: median, slowest | Cached: the same | Scans against DuckDB |
 |---|---|---|---|

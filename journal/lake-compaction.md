@@ -70,7 +70,7 @@ at the catalog's ends.
 ## Half an hour under load
 
 The first run of 30 minutes had a twentieth of `halyard`'s rate, on an overloaded machine, and showed only that files level off. The second
-had the [full rate of rows](../docs/history.md#half-an-hour-under-load). Its first attempt, with the workload's own 45,000 batches a second, fell behind
+had the [full rate of rows](runs-history.md#half-an-hour-under-load). Its first attempt, with the workload's own 45,000 batches a second, fell behind
 by 33 s in five minutes. The nodes were 60% idle and refused nothing, so we blamed the generator's tunnel and made batches larger, which cured it.
 
 Its audit scanned 55 GB that were mostly not cached, and the nodes ran up to 13 tasks at once where 6 were meant. Every task was slow, since

@@ -79,7 +79,7 @@ The second cause was the collector. G1 shrank an idle heap to 54 MB, after which
 
 ## Other shapes
 
-Found by [timing the Java client](../docs/interface-costs.md#writing-through-the-java-client). The machine was a quarter slower in the second run.
+Found by [timing the Java client](runs-interfaces.md#writing-through-the-java-client). The machine was a quarter slower in the second run.
 
 | Gap | Cause | Before | After |
 |---|---|---|---|

@@ -1,9 +1,9 @@
-# What each interface costs
+# Runs: each interface, at release 0.2.0
 
 `.tools/bin/python bench/interfaces --seconds 2` gave the first three tables, in single runs on an idle 32-core AMD EPYC virtual machine.
 It starts three nodes with `node.cores=2` and fsync on, and checks every answer. Server CPU is that of all three nodes, with replication,
 sealing, compaction **and the JIT compiler**. Rounds are short, so the cases marked *cold* are mostly compiling. Use these figures to compare
-shapes, and [the benchmark's](performance.md) to size a cluster.
+shapes, and [the benchmark's](../docs/performance.md) to size a cluster.
 
 ## Writing
 

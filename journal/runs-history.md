@@ -1,6 +1,6 @@
-# History
+# Runs: history, at release 0.2.0
 
-What it costs to keep and read years of rows. [The lake](internals/lake.md) and [reading](internals/reading.md) say how it works.
+What it costs to keep and read years of rows. [The lake](../docs/internals/lake.md) and [reading](../docs/internals/reading.md) say how it works.
 
 Unless stated, figures are from one run on AMD EPYC virtual machines that shared their hosts. The stand-in store had a machine of its
 own, and took 50 ms at the median and 200 ms at p99. Every answer was checked, and none was wrong.
@@ -107,4 +107,4 @@ In one run of three, when the machine was heavily overloaded, the slowest plan t
 ## SQL against DuckDB
 
 10,000 generated queries over three nodes and both tiers gave the values and types of one plain DuckDB, apart from 10 that both refused.
-So did all 22 TPC-H queries at scale factor 1. [Planning](internals/planning.md#testing) has the commands.
+So did all 22 TPC-H queries at scale factor 1. [Planning](../docs/internals/planning.md#testing) has the commands.
