@@ -131,6 +131,28 @@ class ViewsAndSearchTest {
                 });
     }
 
+    /** Some blocks of the index lie within one hour, one filter or one crew, and others do not. */
+    @Test
+    void totalsOfASearchAreExactWhereBlocksAreAlike() {
+        cluster.sql(
+                0, "CREATE TABLE calls (ts TIMESTAMP, crew INTEGER, minutes BIGINT, note TEXT) WITH (partitions = 1)");
+        cluster.sql(0, "CREATE SEARCH INDEX calls_text ON calls (note)");
+        String insert = """
+        INSERT INTO calls SELECT TIMESTAMP '2027-01-05' + to_seconds(i), nullif(i // 5000, 2), nullif(i, 9000),
+            if(i % 3 = 0, 'oil', 'fuse')
+        FROM range(20000) t(i)""";
+        await(List.of(cluster.sql(0, insert).get("token").asText()), "index:calls_text");
+        for (String query : List.of(
+                "SELECT date_trunc('hour', ts), count(*), sum(minutes) FROM calls WHERE %s AND ts >= '2027-01-05 00:50' GROUP BY 1",
+                "SELECT crew, count(minutes), max(ts) FROM calls WHERE %s AND minutes BETWEEN 100 AND 17000 GROUP BY 1",
+                "SELECT count(minutes), count(crew) FROM calls WHERE %s",
+                "SELECT count(*), min(minutes) FROM calls WHERE %s AND crew IN (0, 3)")) {
+            String indexed = query.formatted("matches(note, 'oil')");
+            assertThat(rows("EXPLAIN " + indexed)).contains("calls_text", "partial aggregate");
+            assertSame(indexed, query.formatted("note = 'oil'"));
+        }
+    }
+
     @Test
     void noStageSticksOnARecordWithoutRowsOrOnRowsThatItLeavesOut() {
         cluster.sql(0, "CREATE TABLE sparse (id INTEGER, note TEXT) WITH (partitions = 1)");

@@ -33,8 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Derivation.class);
     private static final long UPKEEP_MILLIS = 500;
-    /** Enough to make again what a lost node had not saved. Gaps that last longer are a backfill, for which no read waits. */
-    private static final long FILL_MILLIS = 8_000;
+    /** Enough for the gap that a move leaves. A larger one is scanned for one read sooner than it is filled. */
+    private static final long FILL_MILLIS = 500;
 
     /** A step takes milliseconds, or on a cold or overloaded node some tenths of a second. */
     private static final long STUCK_MILLIS = 2_000;

@@ -13,6 +13,11 @@ public interface Finder {
         return true;
     }
 
+    /** Whether the answer is the same whichever values in this range a column has, given that all meet the filters. */
+    default boolean isIndifferent(int fieldId, long low, long high) {
+        return false;
+    }
+
     /** What becomes of the selected rows before they are sent. It is asked for once. */
     default Reduction reduction() {
         return new Reduction.None();

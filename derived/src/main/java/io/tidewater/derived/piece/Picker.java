@@ -11,10 +11,11 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.Results;
+import io.tidewater.spi.lake.ColumnFilter;
 import java.lang.foreign.MemorySegment;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the selected rows and columns out of blocks. One thread uses it for all the pieces of one read. */
@@ -23,7 +24,7 @@ public final class Picker {
     private static final int SPARSE = 24;
 
     public final Sieve sieve;
-    private final Set<Integer> fieldsRead = new HashSet<>();
+    private final int[] fieldsRead;
 
     /** The numbers of the rows that are still in the running, unless all are. */
     private int[] rows = new int[0];
@@ -36,13 +37,17 @@ public final class Picker {
 
     public Picker(Selection selection) {
         sieve = new Sieve(selection);
-        selection.columns().forEach(column -> fieldsRead.add(column.fieldId()));
-        selection.filters().forEach(filter -> fieldsRead.add(filter.fieldId()));
-        fieldsRead.add(selection.expiry().fieldId());
+        fieldsRead = Stream.of(
+                        selection.columns().stream().map(Column::fieldId),
+                        selection.filters().stream().map(ColumnFilter::fieldId),
+                        Stream.of(selection.expiry().fieldId()))
+                .flatMapToInt(fields -> fields.mapToInt(Integer::intValue))
+                .sorted()
+                .toArray();
     }
 
     boolean reads(int fieldId) {
-        return fieldsRead.contains(fieldId);
+        return Arrays.binarySearch(fieldsRead, fieldId) >= 0;
     }
 
     /** Starts on a block whose first row has this number among the candidates. Returns whether it has any. */
@@ -102,14 +107,26 @@ public final class Picker {
         count = kept;
     }
 
-    /** @param lastFieldId of the table when the block was made */
-    public void copy(ColumnBatch block, int lastFieldId, BatchBuilder out) {
+    /**
+     * Scattered values cost a cache miss each, so a column whose values in this block are all alike to the finder is not read.
+     *
+     * @param lastFieldId of the table when the block was made
+     */
+    public void copy(ColumnBatch block, Bounds bounds, Finder finder, int lastFieldId, BatchBuilder out) {
         for (int column = 0; count > 0 && column < out.columnCount(); column++) {
             ColumnBuilder into = out.column(column);
-            int index = block.indexOf(into.column().fieldId());
-            if (index >= 0) {
+            int fieldId = into.column().fieldId();
+            int index = block.indexOf(fieldId);
+            if (index >= 0
+                    && block.column(index).type().equals(into.column().type())
+                    && sieve.keepsAllOf(fieldId, bounds)
+                    && finder.isIndifferent(fieldId, bounds.low(fieldId), bounds.high(fieldId))) {
+                reserve(count);
+                Arrays.fill(longs, 0, count, bounds.low(fieldId));
+                addAll(longs, into);
+            } else if (index >= 0) {
                 copy(block.column(index), into);
-            } else if (into.column().fieldId() > lastFieldId) {
+            } else if (fieldId > lastFieldId) {
                 into.addNulls(count);
             } else {
                 throw new TidewaterException(
@@ -126,7 +143,12 @@ public final class Picker {
         if (isScattered
                 && (widthBytes == Integer.BYTES || widthBytes == Long.BYTES)
                 && source.type().equals(out.column().type())) {
-            copyEach(source, load(source), out);
+            long[] values = load(source);
+            if (source.hasNulls()) {
+                copyEach(source, values, out);
+            } else {
+                addAll(values, out);
+            }
             return;
         }
         for (int first = 0; first < count; ) {
@@ -136,6 +158,21 @@ public final class Picker {
             }
             out.addRows(source, rows[first], rows[last] + 1);
             first = last + 1;
+        }
+    }
+
+    private void addAll(long[] values, ColumnBuilder out) {
+        boolean isNarrow = out.column().type().widthBytes() == Integer.BYTES;
+        for (int index = 0; isNarrow && index < count; index++) {
+            ints[index] = (int) values[index];
+        }
+        out.addValues(isNarrow ? MemorySegment.ofArray(ints) : MemorySegment.ofArray(values), 0, count);
+    }
+
+    private void reserve(int rowCount) {
+        if (longs.length < rowCount) {
+            longs = new long[rowCount];
+            ints = new int[rowCount];
         }
     }
 
@@ -155,10 +192,7 @@ public final class Picker {
     /** The bits of the rows in the running, in their order, from a column of 4 or 8 bytes. */
     private long[] load(ColumnVector column) {
         int rowCount = column.rowCount();
-        if (longs.length < rowCount) {
-            longs = new long[rowCount];
-            ints = new int[rowCount];
-        }
+        reserve(rowCount);
         boolean isNarrow = column.type().widthBytes() == Integer.BYTES;
         if (count < rowCount / SPARSE) {
             for (int index = 0; index < count; index++) {

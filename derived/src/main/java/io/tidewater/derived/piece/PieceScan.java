@@ -49,7 +49,7 @@ public final class PieceScan {
                 if (only != null) {
                     picker.keepOnly(batch, only);
                 }
-                picker.copy(batch, piece.lastFieldId(), out);
+                picker.copy(batch, block.bounds(), finder, piece.lastFieldId(), out);
                 return true;
             }
         }

@@ -76,6 +76,21 @@ public final class Sieve {
                 filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
     }
 
+    /** Whether every value that a column has within the bounds is wanted, and none is null. */
+    boolean keepsAllOf(int fieldId, Bounds bounds) {
+        for (Span span : spans) {
+            if (span.fieldId == fieldId && !span.keepsAll(bounds)) {
+                return false;
+            }
+        }
+        for (ColumnFilter other : others) {
+            if (other.fieldId() == fieldId) {
+                return false;
+            }
+        }
+        return !bounds.mayHaveNulls(fieldId);
+    }
+
     /** False only if no row within the bounds is wanted. */
     public boolean mayMatch(Bounds bounds) {
         for (Span span : spans) {

@@ -192,7 +192,7 @@ final class PieceCursor implements AutoCloseable {
             ColumnBatch block = hotBlocks.remove();
             picker.begin(0, block.rowCount(), Candidates.ALL);
             picker.filter(block, Bounds.UNKNOWN);
-            picker.copy(block, hotLastFieldId, selected);
+            picker.copy(block, Bounds.UNKNOWN, finder, hotLastFieldId, selected);
             isInsideUnsaved = !hotBlocks.isEmpty();
         } else if (scan != null) {
             if (!scan.addNextBlockTo(selected)) {

@@ -49,6 +49,25 @@ final class IndexFinder implements Finder {
     }
 
     @Override
+    public boolean isIndifferent(int fieldId, long low, long high) {
+        if (rollup == null) {
+            return false;
+        }
+        for (Rollup.Key key : rollup.keys()) {
+            if (key.column().fieldId() == fieldId
+                    && Math.floorDiv(low, key.step()) != Math.floorDiv(high, key.step())) {
+                return false;
+            }
+        }
+        for (Rollup.Measure measure : rollup.measures()) {
+            if (measure.column().fieldId() == fieldId && measure.function() != Rollup.Function.COUNT) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
     public Reduction reduction() {
         return rollup != null ? new RolledUp(selection, rollup) : best != null ? best : new Reduction.None();
     }

@@ -19,6 +19,9 @@ public final class Trimmer {
     /** Writing more than this in one step would show in acknowledgments. */
     private static final long STEP_BYTES = 512L << 10;
 
+    /** Minutes of a node's log in a large cluster. A busy node's whole need would double its log, and the pages cached for it. */
+    private static final int MAX_WANTED_ALLOWANCES = 6;
+
     private final Wal wal;
     private final Backlog backlog;
     private final long budgetBytes;
@@ -74,6 +77,7 @@ public final class Trimmer {
         return !wanted.isEmpty()
                 && wal.hasSlack()
                 && wal.sizeBytes() < budgetBytes / 2
+                && unneededBytes() < MAX_WANTED_ALLOWANCES * allowanceBytes()
                 && replicas.stream().anyMatch(replica -> {
                     long[] positions = wanted.get(replica.id().tableId());
                     return positions != null
