@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -400,6 +401,28 @@ class HttpApiTest {
                         .get("message")
                         .asText())
                 .contains("lost");
+    }
+
+    @Test
+    void pipelinedRequestsAreAnsweredInOrderWhicheverThreadAnswersThem() throws IOException {
+        String request = "POST /v1/sql HTTP/1.1\r\ncontent-length: %d\r\n%s\r\n%s";
+        String first = "{\"sql\": \"SELECT 1\"}";
+        String last = first + " ".repeat(20_000);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.port(0))) {
+            socket.getOutputStream()
+                    .write((request.formatted(first.length(), "", first)
+                                    + "GET /x HTTP/1.1\r\n\r\n".repeat(100)
+                                    + request.formatted(1, "", "[")
+                                    + request.formatted(last.length(), "connection: close\r\n", last))
+                            .getBytes(UTF_8));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)
+                            .lines()
+                            .filter(line -> line.startsWith("HTTP/1.1"))
+                            .map(line -> line.substring(9, 12))
+                            .collect(Collectors.joining()))
+                    .isEqualTo("200" + "404".repeat(100) + "400200");
+        }
     }
 
     private JsonNode watermark(String stage) {
