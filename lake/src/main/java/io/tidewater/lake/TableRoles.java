@@ -125,6 +125,7 @@ final class TableRoles implements AutoCloseable {
                 new TableWriter(tableId, services.catalog(), settings, incarnation, placement.committerTerm()),
                 result -> garbage.add(result.retired(), result.version()),
                 node,
+                settings,
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
                 tableId, node, services.cluster(), services.catalog(), committer, settings, services.threads());

@@ -1,5 +1,6 @@
 package io.tidewater.lake.commit;
 
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -20,8 +21,16 @@ public final class Committer implements AutoCloseable {
     private static final long MAX_QUEUED_BYTES = 128 << 20;
     private static final long COMMIT_TIMEOUT_MILLIS = 30_000;
 
-    /** A sealed file on its way to the committer. {@code revision} is of the definition that it was written under. */
-    public record Proposal(long tableId, long incarnation, long revision, Change.Append append) {}
+    /** How long a trickle's first file waits for those of other nodes, whose ticks and clocks differ. */
+    private static final long GATHER_MILLIS = 750;
+
+    /**
+     * A sealed file on its way to the committer.
+     *
+     * @param revision of the definition that it was written under
+     * @param trickle whether nobody waits for it, and other nodes may be sealing a few rows at the same moment
+     */
+    public record Proposal(long tableId, long incarnation, long revision, Change.Append append, boolean trickle) {}
 
     /** A later definition, which the controller may not have published yet. */
     public record Definition(TableDefinition table, long incarnation) {}
@@ -43,11 +52,14 @@ public final class Committer implements AutoCloseable {
     private final Task task;
     private final LongAdder commits;
     private final LongAdder commitMillis;
+    private final long periodMillis;
     private volatile TableDefinition table;
+    private volatile long tricklesUntilMillis = Long.MIN_VALUE;
 
     // Guarded by this.
     private List<Request> queue = new ArrayList<>();
     private long queuedBytes;
+    private long dueMillis = Long.MIN_VALUE;
     private boolean closed;
 
     public Committer(
@@ -56,7 +68,9 @@ public final class Committer implements AutoCloseable {
             TableWriter writer,
             Consumer<TableWriter.Result> onCommit,
             NodeContext node,
+            LakeSettings settings,
             Threads threads) {
+        this.periodMillis = settings.tricklePeriodMillis();
         this.table = table;
         this.incarnation = incarnation;
         this.writer = writer;
@@ -81,7 +95,22 @@ public final class Committer implements AutoCloseable {
             // Iceberg's schema must never be older than a file's.
             return refuse(ErrorCode.UNAVAILABLE, "has not heard of revision " + proposal.revision());
         }
-        return submit(proposal.append(), proposal.incarnation());
+        if (proposal.append().file() != null) {
+            tricklesUntilMillis = proposal.trickle() ? Threads.nowMillis() + periodMillis * 9 / 8 : Long.MIN_VALUE;
+        }
+        return proposal.trickle() && proposal.incarnation() == incarnation
+                ? enqueue(proposal.append(), Threads.nowMillis() + Math.min(GATHER_MILLIS, periodMillis / 8))
+                : submit(proposal.append(), proposal.incarnation());
+    }
+
+    /** Whether rows are coming in a trickle, so that the next commit is a period away. */
+    public boolean isTrickling() {
+        return Threads.nowMillis() < tricklesUntilMillis;
+    }
+
+    /** During a trickle, the change waits to share the next commit. */
+    public CompletableFuture<Verdict> submitThriftily(Change change) {
+        return enqueue(change, tricklesUntilMillis);
     }
 
     public CompletableFuture<Verdict> submit(Change change, long senderIncarnation) {
@@ -90,7 +119,11 @@ public final class Committer implements AutoCloseable {
                 : refuse(ErrorCode.UNAVAILABLE, "is not of incarnation " + senderIncarnation);
     }
 
-    public synchronized CompletableFuture<Verdict> submit(Change change) {
+    public CompletableFuture<Verdict> submit(Change change) {
+        return enqueue(change, Long.MIN_VALUE);
+    }
+
+    private synchronized CompletableFuture<Verdict> enqueue(Change change, long byMillis) {
         if (closed) {
             return refuse(ErrorCode.UNAVAILABLE, "has changed");
         }
@@ -98,6 +131,7 @@ public final class Committer implements AutoCloseable {
             return refuse(ErrorCode.OVERLOADED, "has too many changes waiting");
         }
         Request request = new Request(change, new CompletableFuture<>());
+        dueMillis = queue.isEmpty() ? byMillis : Math.min(dueMillis, byMillis);
         queue.add(request);
         queuedBytes += change instanceof Change.Append append ? append.state().length : 0;
         task.wake();
@@ -114,7 +148,16 @@ public final class Committer implements AutoCloseable {
         writer.confirmStanding(Deadline.afterMillis(COMMIT_TIMEOUT_MILLIS));
     }
 
+    private synchronized long millisUntilDue() {
+        long nowMillis = Threads.nowMillis();
+        return Math.max(dueMillis, nowMillis) - nowMillis;
+    }
+
     private long step() {
+        long waitMillis = millisUntilDue();
+        if (waitMillis > 0) {
+            return waitMillis;
+        }
         List<Request> batch = takeAll();
         if (batch.isEmpty()) {
             return Task.SLEEP;

@@ -40,17 +40,19 @@ public final class SealQueue {
     public record Load(long tableBytes, long nodeBytes, double pressure) {}
 
     /** One sending of a seal. An answer to an earlier {@code round} is ignored. */
-    public record Attempt(long sealId, long round, Change.Append append) {}
+    public record Attempt(long sealId, long round, Change.Append append, boolean trickle) {}
 
     private static final class Seal {
         final long id;
         final List<Change.Span> spans;
         final long bytes;
+        final boolean trickle;
         Change.@Nullable Append uploaded;
         boolean sent;
         long answeredVersion = NEVER;
 
-        Seal(long id, List<Change.Span> spans, long bytes) {
+        Seal(long id, List<Change.Span> spans, long bytes, boolean trickle) {
+            this.trickle = trickle;
             this.id = id;
             this.spans = spans;
             this.bytes = bytes;
@@ -62,6 +64,8 @@ public final class SealQueue {
     private long lastId;
     private long round;
     private boolean urgent;
+    private boolean trickleDue;
+    private long phaseMillis;
     private long rowsSinceMillis = NEVER;
     private long lastTakeMillis;
     private long pausedUntilMillis;
@@ -77,6 +81,11 @@ public final class SealQueue {
         urgent = true;
     }
 
+    /** Adding this to the time gives one on which all nodes about agree. If they do not, that only costs requests. */
+    public void align(long newPhaseMillis) {
+        phaseMillis = newPhaseMillis;
+    }
+
     public boolean isEmpty() {
         return seals.isEmpty();
     }
@@ -86,6 +95,7 @@ public final class SealQueue {
                 load.tableBytes() - seals.stream().mapToLong(seal -> seal.bytes).sum();
         rowsSinceMillis = waitingBytes > 0 ? Math.min(rowsSinceMillis, nowMillis) : NEVER;
         long restMillis = nowMillis - lastTakeMillis;
+        trickleDue = false;
         if (seals.size() >= MAX_IN_FLIGHT || nowMillis < pausedUntilMillis) {
             return false;
         }
@@ -98,9 +108,17 @@ public final class SealQueue {
         // Under pressure, a table with a small share of the backlog would only make tiny files.
         boolean relieves =
                 waitingBytes >= load.nodeBytes() / MAX_IN_FLIGHT || (seals.isEmpty() && restMillis >= PROBE_MILLIS);
-        return waitingBytes >= settings.sealMaxBytes()
-                || nowMillis - rowsSinceMillis >= settings.sealIntervalMillis()
-                || (load.pressure() >= PRESSURE && relieves);
+        if (waitingBytes >= settings.sealMaxBytes() || (load.pressure() >= PRESSURE && relieves)) {
+            return true;
+        }
+        if (waitingBytes >= settings.trickleBytes()) {
+            return nowMillis - rowsSinceMillis >= settings.sealIntervalMillis();
+        }
+        // The first rows of a fast stream look like a trickle too, so they get a moment to be joined by more.
+        long ripeAtMillis = rowsSinceMillis + settings.sealIntervalMillis() / 8;
+        long periodMillis = settings.tricklePeriodMillis();
+        trickleDue = nowMillis >= ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
+        return trickleDue;
     }
 
     /** By partition, where the next seal starts. The log hears of durable ends later than this queue does. */
@@ -120,7 +138,7 @@ public final class SealQueue {
         // A take that was cut short by size may have left behind the rows that someone waits for.
         urgent &= bytes >= settings.sealMaxBytes() / 2;
         if (!spans.isEmpty()) {
-            seals.add(new Seal(++lastId, spans, bytes));
+            seals.add(new Seal(++lastId, spans, bytes, trickleDue));
         }
         return lastId;
     }
@@ -147,7 +165,7 @@ public final class SealQueue {
             }
             if (!seal.sent) {
                 seal.sent = true;
-                attempts.add(new Attempt(seal.id, round, seal.uploaded));
+                attempts.add(new Attempt(seal.id, round, seal.uploaded, seal.trickle));
             }
         }
         return attempts;

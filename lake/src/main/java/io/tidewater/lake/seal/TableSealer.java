@@ -138,6 +138,8 @@ public final class TableSealer implements AutoCloseable {
         // Raised before the backlog is read, so that progress in between is not slept through.
         idle.set(queue.isEmpty());
         SealQueue.Load load = load(state);
+        // The ID is random, so different tables take their turns at different times.
+        queue.align(System.currentTimeMillis() - Threads.nowMillis() + (int) tableId);
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
@@ -257,7 +259,7 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private void send(SealQueue.Attempt attempt, String committer) {
-        Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, attempt.append());
+        Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
         services.node()
                 .peers()
                 .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)

@@ -22,7 +22,7 @@ public record LakeSettings(
     private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
             "seal.max_bytes", "64MiB", "A node seals a table's rows into a file once it leads this much of them.");
     private static final Setting<Long> SEAL_INTERVAL =
-            Setting.millis("seal.interval", "15s", "The longest that a replicated row waits to be sealed.");
+            Setting.millis("seal.interval", "15s", "The longest that a replicated row waits to be sealed. A trickle of rows waits up to 1.8 times as long, to save requests.");
     private static final Setting<Long> SEAL_GAP = Setting.millis(
             "seal.min_gap",
             "250ms",
@@ -88,6 +88,16 @@ public record LakeSettings(
                 settings.get(GRACE),
                 settings.get(SWEEP_INTERVAL),
                 settings.get(DOWN_NODE_GRACE));
+    }
+
+    /** A node whose waiting rows of a table take less than this has a trickle. */
+    public long trickleBytes() {
+        return sealMaxBytes / 256;
+    }
+
+    /** All nodes seal a table's trickle together, this often. journal/quiet-tables.md has the sums. */
+    public long tricklePeriodMillis() {
+        return Math.max(1, sealIntervalMillis * 5 / 3);
     }
 
     /** A merged file of this size is left alone for good. */

@@ -135,6 +135,7 @@ final class Compactor implements AutoCloseable {
             List<FileEntry> free = unsettledFiles(version)
                     .filter(entry -> !busy.contains(entry.key()))
                     .toList();
+            policy.setTrickling(duty.committer().isTrickling());
             jobs.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
         }
         if (jobs.isEmpty() && running.isEmpty()) {
@@ -148,7 +149,7 @@ final class Compactor implements AutoCloseable {
                 List<MergePolicy.Job> started =
                         running.stream().map(Running::job).toList();
                 if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)) {
-                    chooseWorker(job).ifPresent(worker -> start(root, job, worker));
+                    chooseWorker(job).ifPresent(worker -> start(root, job, worker, jobs.size() == 1));
                 }
             }
         }
@@ -199,7 +200,8 @@ final class Compactor implements AutoCloseable {
                                 id -> Objects.hash(id, job.inputs().getFirst().key())));
     }
 
-    private void start(Root root, MergePolicy.Job job, String worker) {
+    /** A merge that is {@code alone} holds up no other while its result waits for a commit. */
+    private void start(Root root, MergePolicy.Job job, String worker, boolean alone) {
         CompletableFuture<MergeWorker.Merged> call = duty.node()
                 .peers()
                 .call(
@@ -208,7 +210,8 @@ final class Compactor implements AutoCloseable {
                         new MergeWorker.Order(root.table(), root.version(), job),
                         2 * Uploader.timeoutMillis(job.bytes()));
         CompletableFuture<Committer.Verdict> done =
-                call.thenCompose(merged -> duty.committer().submit(new Change.Replace(job.inputs(), merged.outputs())));
+                call.thenApply(merged -> new Change.Replace(job.inputs(), merged.outputs()))
+                .thenCompose(alone ? duty.committer()::submitThriftily : duty.committer()::submit);
         running.add(new Running(job, worker, root.version(), call, done));
         done.thenRun(task::wake);
         watch(worker, call);

@@ -65,9 +65,15 @@ public final class MergePolicy {
 
     private final LakeSettings settings;
     private Map<Integer, Activity> activity = Map.of();
+    private boolean trickling;
 
     public MergePolicy(LakeSettings settings) {
         this.settings = settings;
+    }
+
+    /** The gaps between a trickle's seals are no quiet: tidying in each would double the table's requests. */
+    void setTrickling(boolean value) {
+        trickling = value;
     }
 
     /**
@@ -94,7 +100,8 @@ public final class MergePolicy {
                     : new Activity(sourceVersion, nowMillis);
             seen.put(day, now);
             boolean recent = day == FileEntry.UNSPLIT || day == newestDay || day == today;
-            planGroup(root, group, recent ? recentFanIn : OLD_DAY_FAN_IN, nowMillis - now.sinceMillis(), jobs);
+            long quietMillis = recent && trickling ? 0 : nowMillis - now.sinceMillis();
+            planGroup(root, group, recent ? recentFanIn : OLD_DAY_FAN_IN, quietMillis, jobs);
         });
         activity = seen;
         jobs.sort(Comparator.comparingLong(job -> job.rows() / job.inputs().size()));

@@ -43,6 +43,27 @@ class SealQueueTest {
     }
 
     @Test
+    void nodesSealATrickleTogetherWheneverItsRowsCame() {
+        for (long firstRowMillis : new long[] {0, 9_000, 18_000}) {
+            SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s", "seal.max_bytes", "64MiB"), 0);
+            node.align(5_000);
+            assertThat(node.shouldTake(SOME_ROWS, firstRowMillis)).isFalse();
+            assertThat(node.shouldTake(SOME_ROWS, 19_999)).isFalse();
+            assertThat(node.shouldTake(SOME_ROWS, 20_000)).isTrue();
+        }
+    }
+
+    @Test
+    void moreThanATrickleKeepsTheInterval() {
+        SealQueue node = new SealQueue(Tables.settings("seal.interval", "15s", "seal.max_bytes", "64MiB"), 0);
+        SealQueue.Load stream = new SealQueue.Load(1 << 20, 1 << 20, 0);
+        node.align(20_000);
+        assertThat(node.shouldTake(SOME_ROWS, 0)).isFalse();
+        assertThat(node.shouldTake(stream, 14_999)).isFalse();
+        assertThat(node.shouldTake(stream, 15_000)).isTrue();
+    }
+
+    @Test
     void aBacklogDrainsAFewSealsAtATime() {
         for (int seal = 0; seal < SealQueue.MAX_IN_FLIGHT; seal++) {
             assertThat(queue.shouldTake(HUGE_BACKLOG, 0)).isTrue();
