@@ -59,6 +59,10 @@ final class ClusterCommand extends Subcommand {
                 .post("/v1/cluster/" + action, request)
                 .path("risk")
                 .asText();
+        if (action.equals("remove") && node != null) {
+            String removed = node;
+            cluster.local().ifPresent(local -> local.forget(removed));
+        }
         out().println(("Done. " + risk).strip());
         return 0;
     }

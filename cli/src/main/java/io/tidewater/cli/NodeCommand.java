@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import picocli.CommandLine.Mixin;
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.Node;
 import io.tidewater.server.PromptThreads;
@@ -22,14 +23,8 @@ import picocli.CommandLine.Option;
         name = "node",
         description = {"Run one node in the foreground.", "SIGTERM is a planned stop, which loses no accepted row."})
 final class NodeCommand extends Subcommand {
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            description = "Settings as key=value lines (Java properties, UTF-8).")
-    private @Nullable Path config;
-
-    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, which overrides the file.")
-    private Map<String, String> overrides = new HashMap<>();
+    @Mixin
+    private SettingsOptions given;
 
     @Option(names = "--list-settings", description = "Print every setting with its default, and exit.")
     private boolean listSettings;
@@ -45,15 +40,7 @@ final class NodeCommand extends Subcommand {
             table.flush();
             return 0;
         }
-        Map<String, String> settings = new HashMap<>();
-        if (config != null) {
-            Properties properties = new Properties();
-            try (Reader lines = Files.newBufferedReader(config)) {
-                properties.load(lines);
-            }
-            properties.forEach((key, value) -> settings.put(key.toString(), value.toString()));
-        }
-        settings.putAll(overrides);
+        Map<String, String> settings = given.values();
         Node node = Node.start(settings);
         PromptThreads.start(settings);
         node.whenFailed().thenAccept(cause -> {

@@ -51,6 +51,8 @@ public final class Tidewater {
             Check.class,
             ClusterCommand.class,
             KeyCommand.class,
+            BackupCommand.class,
+            BackupCommand.Restore.class,
             NodeCommand.class,
             StoreCommand.class,
             CommandLine.HelpCommand.class);

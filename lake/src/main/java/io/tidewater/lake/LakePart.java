@@ -52,7 +52,7 @@ public final class LakePart implements AutoCloseable {
     private final TableRoles roles;
     private final Janitor janitor;
     private final LakeCatalog catalog;
-    private final DurableTables durableTables;
+    private final StoredTables durableTables;
     private final List<SystemTable> systemTables;
 
     private LakePart(
@@ -81,7 +81,7 @@ public final class LakePart implements AutoCloseable {
                 new TableSealer.Services(node, cluster, versions, source, sealWriter, settings, threads));
         this.janitor = new Janitor(node, cluster, store, settings, threads);
         this.catalog = new LakeCatalog(versions, roles, threads);
-        this.durableTables = new StoredTables(cluster, node.peers(), versions, settings, janitor::onDrop);
+        this.durableTables = new StoredTables(cluster, node, versions, settings, janitor::onDrop);
         this.systemTables = List.of(new FilesTable(cluster, catalog, store));
     }
 
@@ -104,6 +104,7 @@ public final class LakePart implements AutoCloseable {
         part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));
         hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
         cluster.subscribe(part.roles::update);
+        cluster.subscribe(part.durableTables::update);
         return part;
     }
 

@@ -48,6 +48,13 @@ class SqlStatementsTest {
     }
 
     @Test
+    void smallIntegersAreStoredAsIntegers() {
+        rows("CREATE TABLE phases (phase SMALLINT NOT NULL, tap int2) WITH (partitions = 1)");
+        rows("INSERT INTO phases VALUES (3::SMALLINT, -32768)");
+        assertThat(rows("SELECT phase, tap, typeof(tap) FROM phases")).hasToString("[[3, -32768, INTEGER]]");
+    }
+
+    @Test
     void plainStatementsAreRightWhenTheirRowsAreManyOrTheirSumsHuge() {
         rows("CREATE TABLE plain (k INTEGER, ts TIMESTAMP, n INTEGER, w DECIMAL(38,0)) WITH (key = 'k', time = 'ts')");
         rows("INSERT INTO plain SELECT 1, TIMESTAMP '2026-01-01', range, 1 FROM range(90000)");

@@ -99,6 +99,11 @@ public final class LocalCluster {
         });
     }
 
+    /** Notes that the cluster has removed a node, so that {@link #up} leaves it stopped. */
+    public void forget(String nodeId) {
+        folder.locked(() -> folder.save(plan().without(nodeId)));
+    }
+
     /** Adds whichever of a certificate, a cluster secret and an admin key the settings lack, and closes the folder to others. */
     public void secure() {
         folder.locked(() -> {

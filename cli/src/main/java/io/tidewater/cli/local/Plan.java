@@ -1,5 +1,7 @@
 package io.tidewater.cli.local;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.tidewater.server.auth.Secrets;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * What a local cluster consists of. The store has the first port, and each node has the next four.
  *
  * @param voters how many of the first nodes are controllers; an earlier release left it out
+ * @param removed the nodes that have been taken out of the cluster. Their numbers and ports are not used again
  * @param settings those that the operator gave, for every node
  */
 public record Plan(
-        int format, int nodes, int voters, int port, Map<String, String> settings, String accessKey, String secretKey) {
+        int format, int nodes, int voters, int port, Map<String, String> settings, String accessKey, String secretKey, List<String> removed) {
     public static final int VOTERS = 3;
     public static final int DEFAULT_PORT = 7400;
     static final String HOST = "127.0.0.1";
@@ -48,11 +51,12 @@ public record Plan(
         }
         voters = Math.max(voters, VOTERS);
         settings = Map.copyOf(settings);
+        removed = List.copyOf(Objects.requireNonNullElse(removed, List.of()));
     }
 
     /** A plan with fresh keys for the store. */
     public static Plan of(int nodes, int port, Map<String, String> settings) {
-        return new Plan(FORMAT, nodes, VOTERS, port, settings, Secrets.randomHex(10), Secrets.randomHex(20));
+        return new Plan(FORMAT, nodes, VOTERS, port, settings, Secrets.randomHex(10), Secrets.randomHex(20), List.of());
     }
 
     /** A plan on ports that are free at this moment. */
@@ -72,14 +76,22 @@ public record Plan(
     }
 
     public Plan with(int nodeCount, Map<String, String> newSettings) {
-        return new Plan(format, nodeCount, voters, port, newSettings, accessKey, secretKey);
+        return new Plan(format, nodeCount, voters, port, newSettings, accessKey, secretKey, removed);
     }
 
     public Plan withVoters(int count) {
-        return new Plan(format, nodes, count, port, settings, accessKey, secretKey);
+        return new Plan(format, nodes, count, port, settings, accessKey, secretKey, removed);
+    }
+
+    Plan without(String nodeId) {
+        return new Plan(format, nodes, voters, port, settings, accessKey, secretKey, Stream.concat(removed.stream(), Stream.of(nodeId)).toList());
     }
 
     public List<String> nodeIds() {
+        return idsEverUsed().stream().filter(id -> !removed.contains(id)).toList();
+    }
+
+    private List<String> idsEverUsed() {
         return IntStream.rangeClosed(1, nodes).mapToObj(number -> "n" + number).toList();
     }
 
@@ -107,7 +119,7 @@ public record Plan(
     }
 
     int firstPortOf(String nodeId) {
-        int index = nodeIds().indexOf(nodeId);
+        int index = idsEverUsed().indexOf(nodeId);
         if (index < 0) {
             throw new IllegalArgumentException("The cluster has no node " + nodeId);
         }
@@ -129,8 +141,10 @@ public record Plan(
                         .collect(Collectors.joining(",")));
         all.put("store.url", storeUrl());
         all.put("store.bucket", BUCKET);
-        all.put("store.access_key", accessKey);
-        all.put("store.secret_key", secretKey);
+        if (!settings.containsKey("store.credentials")) {
+            all.put("store.access_key", accessKey);
+            all.put("store.secret_key", secretKey);
+        }
         all.putAll(settings);
         return all;
     }

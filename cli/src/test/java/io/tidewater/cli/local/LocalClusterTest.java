@@ -1,5 +1,6 @@
 package io.tidewater.cli.local;
 
+import java.net.URI;
 import static io.tidewater.cli.local.LocalCluster.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +51,16 @@ class LocalClusterTest {
         } finally {
             bystander.destroyForcibly();
         }
+    }
+
+    @Test
+    void aRemovedNodeIsNotStartedAgainAndTheOthersKeepTheirPorts() {
+        LocalCluster cluster = LocalCluster.create(directory, Plan.onFreePorts(5, Map.of()));
+        URI before = cluster.urlOf("n5");
+        cluster.forget("n4");
+        cluster.replan(5, Map.of("gc.grace", "1s"));
+        assertThat(cluster.names()).containsExactly(STORE, "n1", "n2", "n3", "n5");
+        assertThat(cluster.urlOf("n5")).isEqualTo(before);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidewater.control.store;
 
+import java.util.Optional;
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.Deadline;
@@ -13,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the cluster record. Calls block, and fail with UNAVAILABLE if the store does not answer. */
-final class RecordStore {
+public final class RecordStore {
     static final String KEY = "cluster/record.json";
 
     private static final long REQUEST_MILLIS = 10_000;
@@ -24,8 +26,21 @@ final class RecordStore {
 
     private final ObjectStore store;
 
-    RecordStore(ObjectStore store) {
+    public RecordStore(ObjectStore store) {
         this.store = store;
+    }
+
+    /** Empty if the store holds no cluster. */
+    public Optional<ClusterRecord> find() {
+        return Optional.of(read().record()).filter(record -> record.incarnation() != 0);
+    }
+
+    /** Plants a backup's record in a store that has none. It gets no ID or voters, so any empty nodes can take it up, and no old one. */
+    public void plant(ClusterRecord record) {
+        ClusterRecord orphan = record.ownedBy(0, Map.of());
+        if (!replace(new Stored(ClusterRecord.NONE, null), orphan).record().equals(orphan)) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
+        }
     }
 
     Stored read() {

@@ -1,5 +1,6 @@
 package io.tidewater.lake.catalog;
 
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Codec;
@@ -161,7 +162,12 @@ public final class NodeCatalog {
         KnownVersion known = newest(tableId);
         if (known == null || known.version() < pointer.commit().version()) {
             String key = Keys.root(tableId, pointer.commit());
-            store.objects().get(key, deadline).ifPresent(found -> adopt(Root.fromBytes(key, found.bytes()), Map.of()));
+            Optional<ObjectStore.Versioned> found = store.objects().get(key, deadline);
+            // A root is deleted only after the pointer has moved on.
+            if (found.isEmpty() && store.head(tableId, deadline).filter(head -> head.pointer().equals(pointer)).isPresent()) {
+                throw store.missing(key);
+            }
+            found.ifPresent(root -> adopt(Root.fromBytes(key, root.bytes()), Map.of()));
             known = newest(tableId);
         }
         return known != null && known.version() >= pointer.commit().version() ? known : null;

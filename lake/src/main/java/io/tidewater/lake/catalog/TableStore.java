@@ -1,5 +1,6 @@
 package io.tidewater.lake.catalog;
 
+import java.nio.file.NoSuchFileException;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -109,8 +110,7 @@ public final class TableStore {
 
     public byte[] read(String key, Deadline deadline) {
         return store.get(key, deadline)
-                .orElseThrow(() -> new TidewaterException(
-                        ErrorCode.UNAVAILABLE, "The object store no longer has %s; try again".formatted(key)))
+                .orElseThrow(() -> missing(key))
                 .bytes();
     }
 
@@ -134,6 +134,18 @@ public final class TableStore {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "The catalog of table %d was not reached in time".formatted(tableId));
         }
+    }
+
+    /** A reader of an old version may find that, and then a retry helps. */
+    public TidewaterException missing(String key) {
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE,
+                "The file %s is missing. If that lasts, put it back or restore a backup".formatted(store.locationOf(key)),
+                new NoSuchFileException(key));
+    }
+
+    public static boolean isMissingFile(Throwable failure) {
+        return failure instanceof NoSuchFileException || (failure.getCause() != null && isMissingFile(failure.getCause()));
     }
 
     public static TidewaterException dropped(long tableId) {

@@ -1,5 +1,9 @@
 package io.tidewater.lake.commit;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Map;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
@@ -27,15 +31,16 @@ public final class StoredTables implements DurableTables {
     private static final long COMMITTER_TIMEOUT_MILLIS = 3_000;
 
     private final Cluster cluster;
-    private final Peers peers;
+    private final NodeContext node;
     private final NodeCatalog catalog;
     private final TableStore store;
     private final LakeSettings settings;
     private final Runnable onDrop;
+    private final Map<Long, Trouble> unreadable = new ConcurrentHashMap<>();
 
-    public StoredTables(Cluster cluster, Peers peers, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
+    public StoredTables(Cluster cluster, NodeContext node, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
         this.cluster = cluster;
-        this.peers = peers;
+        this.node = node;
         this.catalog = catalog;
         this.store = catalog.store();
         this.settings = settings;
@@ -49,8 +54,21 @@ public final class StoredTables implements DurableTables {
         while (head != null && !head.pointer().dropped() && head.pointer().incarnation() < incarnation) {
             head = store.swap(table.id(), head, head.pointer().inIncarnation(incarnation), deadline);
         }
+        try {
+            return commitDefinition(table, incarnation, head == null, deadline);
+        } catch (TidewaterException e) {
+            if (!TableStore.isMissingFile(e)) {
+                throw e;
+            }
+            // The controller must go on for the other tables. This one's committer enters the definition once it can.
+            Trouble.report("Defining table " + table.name(), e);
+            return 0;
+        }
+    }
+
+    private int commitDefinition(TableDefinition table, long incarnation, boolean isNew, Deadline deadline) {
         NodeCatalog versions = catalog.in(incarnation);
-        if (head == null || !askCommitter(table, incarnation, deadline)) {
+        if (isNew || !askCommitter(table, incarnation, deadline)) {
             new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM)
                     .commit(table, List.of(), deadline);
         }
@@ -68,7 +86,7 @@ public final class StoredTables implements DurableTables {
         }
         long timeoutMillis = Math.min(COMMITTER_TIMEOUT_MILLIS, deadline.remainingMillis() / 2);
         try {
-            deadline.await(peers.call(
+            deadline.await(node.peers().call(
                     placement.committer(),
                     Committer.DEFINE,
                     new Committer.Definition(table, incarnation),
@@ -98,6 +116,21 @@ public final class StoredTables implements DurableTables {
             while (wanted && files.hasNext()) {
                 wanted = reader.onDeltas(files.next());
             }
+            forgetTrouble(tableId);
+        } catch (TidewaterException e) {
+            if (TableStore.isMissingFile(e)) {
+                unreadable.computeIfAbsent(tableId, _ -> node.background().trouble("Recovering partitions", tableId)).failed(e);
+            }
+            throw e;
         }
+    }
+
+    /** Forgets the troubles of tables that have been erased. */
+    public void update(ClusterState state) {
+        unreadable.keySet().stream().filter(tableId -> !state.tables().containsKey(tableId)).forEach(this::forgetTrouble);
+    }
+
+    private void forgetTrouble(long tableId) {
+        Optional.ofNullable(unreadable.remove(tableId)).ifPresent(Trouble::close);
     }
 }

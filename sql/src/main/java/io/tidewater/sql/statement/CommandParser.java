@@ -20,6 +20,8 @@ public final class CommandParser {
     private static final Set<String> CONSTRAINT_WORDS =
             Set.of("PRIMARY", "UNIQUE", "FOREIGN", "CHECK", "CONSTRAINT", "DEFAULT", "REFERENCES");
 
+    private static final Set<String> SMALL_INTEGERS = Set.of("smallint", "int2", "tinyint");
+
     /** The names that other systems give to the one schema in which all tables live. */
     private static final Set<String> SCHEMAS = Set.of("public", "main", "default");
 
@@ -180,6 +182,8 @@ public final class CommandParser {
         } else if (tokens.accept("WITHOUT TIME ZONE")) {
             name += " without time zone";
         }
+        // Iceberg has no narrower integer.
+        name = SMALL_INTEGERS.contains(name.toLowerCase(Locale.ROOT)) ? "integer" : name;
         // Text has no length limit, and timestamps always have microseconds.
         boolean sized = !sizes.isEmpty()
                 && TypeNames.stored(name)

@@ -1,0 +1,52 @@
+package io.tidewater.cli;
+
+import io.tidewater.cli.backup.Backups;
+import io.tidewater.server.Node;
+import io.tidewater.spi.node.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "backup",
+        description = {
+            "Copy all durable rows, definitions and keys from the store to a folder.",
+            "The cluster may be running. Run again on the same folder, it fetches only what is new."
+        })
+class BackupCommand extends Subcommand {
+    @Command(
+            name = "restore",
+            description = {"Copy a backup to an empty bucket or prefix.", "Then start nodes with empty folders on it."})
+    static final class Restore extends BackupCommand {
+        @Override
+        String run(Backups backups, Path directory) throws IOException {
+            Backups.Summary done = backups.restore(directory);
+            return "Restored %d tables in %,d files, as of %s. Now start the nodes, with empty folders."
+                    .formatted(done.tables(), done.files(), done.takenAt());
+        }
+    }
+
+    @Parameters(paramLabel = "FOLDER", description = "The backup's folder.")
+    private Path folder;
+
+    @Mixin
+    private SettingsOptions given;
+
+    @Override
+    public Integer call() throws IOException {
+        Settings settings = new Settings(given.values());
+        settings.verify(Node.SETTINGS);
+        try (Backups backups = new Backups(settings)) {
+            out().println(run(backups, folder));
+        }
+        return 0;
+    }
+
+    String run(Backups backups, Path directory) throws IOException {
+        Backups.Summary done = backups.take(directory);
+        return "Backed up %d tables in %,d files, of which %,d were new, as of %s."
+                .formatted(done.tables(), done.files(), done.copiedFiles(), done.takenAt());
+    }
+}

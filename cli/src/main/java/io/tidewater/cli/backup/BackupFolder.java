@@ -1,0 +1,139 @@
+package io.tidewater.cli.backup;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Records;
+import io.tidewater.lake.commit.TableImages;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.file.PathUtils;
+
+/** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
+record BackupFolder(Path root) {
+    static final int FORMAT = 1;
+
+    private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
+    private static final int RANGE_BYTES = 8 << 20;
+    private static final long RANGE_MILLIS = 300_000;
+
+    /** @param checksums by key, each object's CRC-32C */
+    record Index(int format, String takenAt, ClusterRecord cluster, List<TableImages.Image> tables, Map<String, Long> checksums) {}
+
+    interface Writing {
+        void to(OutputStream out) throws IOException;
+    }
+
+    /** Takes an empty folder or an earlier backup. The mark shows that all files in it are the backup's to delete. */
+    static BackupFolder claim(Path root) throws IOException {
+        Path mark = Files.createDirectories(root).resolve("tidewater-backup");
+        if (!Files.exists(mark)) {
+            if (!PathUtils.isEmptyDirectory(root)) {
+                throw new IllegalArgumentException(root + " holds other files. Name an empty folder, or an earlier backup");
+            }
+            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
+            Files.createFile(mark);
+        }
+        return new BackupFolder(root);
+    }
+
+    Path lockFile() {
+        return root.resolve("tidewater-backup");
+    }
+
+    Optional<Index> index() throws IOException {
+        if (!Files.exists(indexFile())) {
+            return Optional.empty();
+        }
+        Index index = JSON.readValue(indexFile().toFile(), Index.class);
+        if (index.format() != FORMAT) {
+            throw new IOException("This release cannot read a backup of format " + index.format());
+        }
+        return Optional.of(index);
+    }
+
+    /** The earlier backup stays whole until this one has replaced it. */
+    void commit(Index index) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path folder : paths.filter(Files::isDirectory).toList()) {
+                sync(folder);
+            }
+        }
+        write(indexFile(), out -> out.write(JSON.writeValueAsBytes(index)));
+        sync(root);
+        try (Stream<Path> paths = Files.walk(Files.createDirectories(root.resolve("tables")))) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                if (!index.checksums().containsKey(root.relativize(file).toString())) {
+                    Files.delete(file);
+                }
+            }
+        }
+    }
+
+    Path fileOf(String key) {
+        if (!Keys.isVersioned(key)) {
+            throw new IllegalArgumentException("A table has no object named " + key);
+        }
+        return root.resolve(key);
+    }
+
+    boolean holds(String key, long checksum) {
+        try {
+            return Files.exists(fileOf(key)) && FileUtils.checksum(fileOf(key).toFile(), new CRC32C()).getValue() == checksum;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the checksum. */
+    long fetch(String key, ObjectStore store) {
+        CRC32C checksum = new CRC32C();
+        try {
+            write(fileOf(key), out -> {
+                int length = RANGE_BYTES;
+                for (long offset = 0; length == RANGE_BYTES; offset += length) {
+                    byte[] range = store.getRange(key, offset, RANGE_BYTES, Deadline.afterMillis(RANGE_MILLIS));
+                    out.write(range);
+                    checksum.update(range);
+                    length = range.length;
+                }
+            });
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return checksum.getValue();
+    }
+
+    private Path indexFile() {
+        return root.resolve("backup.json");
+    }
+
+    private static void write(Path file, Writing content) throws IOException {
+        Path partial = Files.createDirectories(file.getParent()).resolve(file.getFileName() + ".partial");
+        try (OutputStream out = Files.newOutputStream(partial)) {
+            content.to(out);
+        }
+        sync(partial);
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.tidewater.cli.backup;
+
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.RecordStore;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.lake.commit.TableImages;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.task.Threads;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+
+/** Takes and restores backups through the store alone, so it works whether or not the cluster runs. */
+public final class Backups implements AutoCloseable {
+    private static final int MAX_PASSES = 8;
+    private static final int PARALLEL_FILES = 8;
+    private static final long UPLOAD_MILLIS = 3_600_000;
+    private static final long LIST_MILLIS = 60_000;
+
+    /** {@code copiedFiles} leaves out those that an earlier backup had. */
+    public record Summary(String takenAt, int tables, int files, int copiedFiles) {}
+
+    private final StoreClient client;
+    private final ObjectStore store;
+    private final RecordStore records;
+    private final TableImages images;
+
+    public Backups(Settings settings) {
+        client = new StoreClient(settings, new Metrics());
+        store = client.store();
+        records = new RecordStore(store);
+        images = new TableImages(store, settings);
+    }
+
+    /** Objects never change, so a pass that finds its version gone leaves the next one only what is new. */
+    public Summary take(Path directory) throws IOException {
+        BackupFolder folder = BackupFolder.claim(directory);
+        try (FileChannel lock = FileChannel.open(folder.lockFile(), StandardOpenOption.WRITE)) {
+            if (lock.tryLock() == null) {
+                throw new IOException("Another backup is writing to " + directory);
+            }
+            Map<String, Long> held = new ConcurrentHashMap<>(folder.index().map(BackupFolder.Index::checksums).orElse(Map.of()));
+            for (int pass = 1; ; pass++) {
+                try {
+                    return copy(folder, held);
+                } catch (TidewaterException e) {
+                    boolean overtaken = e.code() == ErrorCode.NOT_FOUND || TableStore.isMissingFile(e);
+                    if (!overtaken || pass == MAX_PASSES) {
+                        throw e;
+                    }
+                    Threads.backOff(100L * pass);
+                }
+            }
+        }
+    }
+
+    /** The cluster's record goes last, so no node can start from a part of the backup, and a failed restore can be run again. */
+    public Summary restore(Path directory) throws IOException {
+        BackupFolder folder = new BackupFolder(directory);
+        BackupFolder.Index index = folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
+        requireUnused(index);
+        index.checksums().entrySet().stream()
+                .gather(Gatherers.mapConcurrent(PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
+                .forEach(_ -> {});
+        index.tables().forEach(images::install);
+        records.plant(index.cluster());
+        return summarize(index, index.checksums().size());
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private Summary copy(BackupFolder folder, Map<String, Long> held) throws IOException {
+        String takenAt = Instant.now().toString();
+        ClusterRecord record = record();
+        List<TableImages.Image> tables = Threads.inParallel(record.tables(), table -> images.borrow(table.id()));
+        // No version may be newer than its definition, and a definition reaches the record first.
+        if (!record().tables().equals(record.tables())) {
+            throw new TidewaterException(ErrorCode.NOT_FOUND, "The tables' definitions keep changing; try again later");
+        }
+        Set<String> copied = ConcurrentHashMap.newKeySet();
+        Map<String, Long> checksums = new TreeMap<>();
+        for (TableImages.Image table : tables) {
+            images.keysOf(table)
+                    .gather(Gatherers.mapConcurrent(PARALLEL_FILES, key -> {
+                        Long known = held.get(key);
+                        if (known == null || !folder.holds(key, known)) {
+                            held.put(key, folder.fetch(key, store));
+                            copied.add(key);
+                        }
+                        return key;
+                    }))
+                    .forEach(key -> checksums.put(key, held.get(key)));
+        }
+        BackupFolder.Index index = new BackupFolder.Index(BackupFolder.FORMAT, takenAt, record, tables, checksums);
+        folder.commit(index);
+        return summarize(index, copied.size());
+    }
+
+    private ClusterRecord record() {
+        return records.find().orElseThrow(() -> new IllegalArgumentException(store.address() + " holds no cluster"));
+    }
+
+    /** All that may be there already is what an earlier try at this restore left. */
+    private void requireUnused(BackupFolder.Index index) {
+        Set<String> pointers = index.tables().stream().map(table -> Keys.pointer(table.tableId())).collect(Collectors.toSet());
+        new TableStore(store).forEachPage("", LIST_MILLIS, keys -> keys.stream()
+                .filter(key -> !index.checksums().containsKey(key) && !pointers.contains(key))
+                .findFirst()
+                .ifPresent(key -> {
+                    throw new IllegalArgumentException(
+                            "%s is in use: it holds %s. Restore to an empty bucket or store.prefix".formatted(store.address(), key));
+                }));
+    }
+
+    private String upload(BackupFolder folder, String key, long checksum) {
+        if (!folder.holds(key, checksum)) {
+            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
+        }
+        store.putFile(key, folder.fileOf(key), Deadline.afterMillis(UPLOAD_MILLIS));
+        return key;
+    }
+
+    private static Summary summarize(BackupFolder.Index index, int copiedFiles) {
+        return new Summary(index.takenAt(), index.tables().size(), index.checksums().size(), copiedFiles);
+    }
+}

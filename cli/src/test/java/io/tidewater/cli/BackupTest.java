@@ -1,0 +1,139 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.api.Api;
+import io.tidewater.cli.local.LocalCluster;
+import io.tidewater.cli.local.Roster;
+import io.tidewater.core.Deadline;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    @Timeout(600)
+    void aBusyClusterIsRestoredElsewhereAndAMissingFileStopsOnlyItsTable() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of("gc.grace", "100ms"))) {
+            LocalCluster processes = cluster.processes();
+            for (String table : List.of("bills", "rootless", "stateless")) {
+                cluster.sql("CREATE TABLE %s (n INTEGER) WITH (partitions = 2)".formatted(table));
+                insert(cluster, table, 1);
+            }
+            cluster.sql("CREATE MATERIALIZED VIEW\ncounts AS SELECT n, count(*) AS c FROM bills GROUP BY n");
+            assertThat(logsOf(processes)).contains("admin did: \"CREATE MATERIALIZED VIEW\\ncounts");
+
+            int durable = backUpWhileWriting(cluster);
+
+            assertThat(run("restore").err()).contains("is in use");
+            Path file = fileOf("", ".parquet");
+            byte[] whole = Files.readAllBytes(file);
+            Files.write(file, new byte[whole.length]);
+            assertThat(run("restore", "--set", "store.prefix=new").err()).contains(file + " is missing or damaged");
+            Files.write(file, whole);
+            assertThat(run("restore", "--set", "store.prefix=new").err()).isEmpty();
+
+            String root = delete(cluster, "rootless", ".root");
+            String delta = delete(cluster, "stateless", ".delta");
+            processes.plan().nodeIds().forEach(processes::wipe);
+            processes.replan(3, Map.of("store.prefix", "new"));
+            cluster.up();
+
+            int count = cluster.sql("SELECT count(*) FROM bills").at("/rows/0/0").asInt();
+            assertThat(count).isGreaterThanOrEqualTo(durable);
+            assertThat(cluster.sql("SELECT count(*), max(n), max(c) FROM counts").get("rows"))
+                    .hasToString("[[%d,%<d,1]]".formatted(count));
+            insert(cluster, "bills", 0);
+            String failures = "";
+            while (!failures.contains(root) || !failures.contains(delta)) {
+                Thread.sleep(200);
+                failures = cluster.sql("SELECT error FROM system.failures").toString();
+            }
+            cluster.sql("DROP TABLE rootless");
+            cluster.sql("PURGE TABLE rootless");
+        }
+    }
+
+    /** Returns how many rows were durable before the last backup began. */
+    private int backUpWhileWriting(TestCluster cluster) {
+        AtomicBoolean writing = new AtomicBoolean(true);
+        AtomicInteger written = new AtomicInteger(1);
+        CompletableFuture<?> writer = CompletableFuture.runAsync(
+                () -> {
+                    while (writing.get()) {
+                        insert(cluster, "bills", written.get() + 1);
+                        written.incrementAndGet();
+                    }
+                },
+                Thread::startVirtualThread);
+        int durable;
+        do {
+            durable = written.get();
+            assertThat(run("backup").err()).isEmpty();
+        } while (durable < 30 && !writer.isDone());
+        writing.set(false);
+        writer.join();
+        return durable;
+    }
+
+    private static void insert(TestCluster cluster, String table, int value) {
+        try {
+            String token = cluster.sql("INSERT INTO %s VALUES (%d)".formatted(table, value)).get("token").asText();
+            cluster.api().post("/v1/wait", Api.object().put("tokens", token).put("stage", "durable"));
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Deletes one of a table's restored objects, and returns its key. */
+    private String delete(TestCluster cluster, String table, String suffix) throws IOException {
+        String id = cluster.sql("SELECT printf('%%016x', table_id) FROM system.tables WHERE name = '%s'".formatted(table)).at("/rows/0/0").asText();
+        String key = directory.resolve("backup").relativize(fileOf(id, suffix)).toString();
+        Roster.StoreEntry store = cluster.processes().roster().store();
+        try (StoreClient client = new StoreClient(
+                new Settings(Map.of("store.url", store.url(), "store.access_key", store.accessKey(), "store.secret_key", store.secretKey())),
+                new Metrics())) {
+            client.store().delete(List.of("new/" + key), Deadline.afterMillis(60_000));
+        }
+        return key;
+    }
+
+    private Path fileOf(String tableId, String suffix) throws IOException {
+        try (Stream<Path> files = Files.walk(directory.resolve("backup/tables").resolve(tableId))) {
+            return files.filter(file -> file.toString().endsWith(suffix)).max(Path::compareTo).orElseThrow();
+        }
+    }
+
+    private TestCluster.Result run(String command, String... more) {
+        return TestCluster.run(Stream.concat(
+                        Stream.of(command, directory.resolve("backup").toString(), "--config", directory.resolve("cluster/conf/n1.properties").toString()),
+                        Stream.of(more))
+                .toArray(String[]::new));
+    }
+
+    private static String logsOf(LocalCluster processes) throws IOException {
+        StringBuilder all = new StringBuilder();
+        for (String node : processes.plan().nodeIds()) {
+            all.append(Files.readString(processes.logOf(node)));
+        }
+        return all.toString();
+    }
+}
