@@ -179,6 +179,17 @@ class KeysTest {
     }
 
     @Test
+    void aPlainViewLendsNobodyItsMakersRights() {
+        createTables("shown", "hidden");
+        String owner = key("owner", "admin", "shown");
+        String sql = "CREATE VIEW together AS FROM shown UNION ALL FROM hidden";
+        expect(false, sql(owner, sql));
+        sql(ADMIN, sql).ok();
+        expect(false, sql(owner, "FROM together"));
+        expect(false, sql(owner, "DESCRIBE together"));
+    }
+
+    @Test
     void aKeyIsShownOnceAndMustBeGivenWhole() {
         String key = key("auditor", "read", "*");
         createTables("later");

@@ -179,6 +179,20 @@ class PostgresJdbcTest {
     }
 
     @Test
+    void aBlockReadsAPlainViewsTablesAtItsCut() throws SQLException {
+        run("CREATE TABLE lefts (n INTEGER) WITH (partitions = 1); CREATE TABLE rights (n INTEGER) WITH (partitions = 1)");
+        run("CREATE VIEW sides AS FROM lefts UNION ALL FROM rights; CREATE VIEW side_count AS SELECT count(*) FROM sides");
+        assertThat(run("SELECT viewname FROM pg_catalog.pg_views ORDER BY 1")).containsExactly("side_count", "sides");
+        connection.setAutoCommit(false);
+        assertThat(run("SELECT * FROM side_count")).containsExactly("0");
+        run(other, "INSERT INTO rights VALUES (1)");
+        assertThat(run("SELECT * FROM side_count")).containsExactly("0");
+        connection.commit();
+        assertThat(run("SELECT * FROM side_count")).containsExactly("1");
+        run(other, "DROP TABLE lefts");
+    }
+
+    @Test
     void withinABlockANameNeverPassesToAnotherTableOrView() throws SQLException {
         run("CREATE TABLE blue (n INTEGER); CREATE TABLE green (n INTEGER); INSERT INTO blue VALUES (1)");
         run("CREATE MATERIALIZED VIEW tally AS SELECT n, count(*) AS c FROM blue GROUP BY 1");

@@ -78,7 +78,8 @@ final class Capacity {
                         .flatMap(schema -> schema.columns().stream())
                         .mapToLong(column -> 24 + column.name().length())
                         .sum()
-                + table.views().stream().mapToLong(view -> view.sql().length()).sum();
+                + table.views().stream().mapToLong(view -> view.sql().length()).sum()
+ + table.plainViews().stream().mapToLong(view -> 256 + view.sql().length()).sum();
     }
 
     private static Problem full(String why) {

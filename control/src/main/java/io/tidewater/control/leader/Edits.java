@@ -131,6 +131,7 @@ final class Edits {
         return Stream.of(
                         Stream.of(Map.entry(table.name(), "Table")),
                         table.views().stream().map(view -> Map.entry(view.name(), "View")),
+                        table.plainViews().stream().map(view -> Map.entry(view.name(), "View")),
                         table.indexes().stream().map(index -> Map.entry(index.name(), "Index")))
                 .flatMap(names -> names);
     }

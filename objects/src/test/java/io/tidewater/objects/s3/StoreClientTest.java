@@ -75,7 +75,7 @@ class StoreClientTest {
         server.setFaults(Faults.parse(
                 "{\"refuse_quoted_etags\": true, \"require_md5_on_delete\": true, \"require_checksum_on_put\": true}"));
         String first = store.putIf("pointer", bytes("1"), null, later()).orElseThrow();
-        store.putIf("pointer", bytes("2"), first, later()).orElseThrow();
+        assertThat(store.putIf("pointer", bytes("2"), first, later())).isPresent();
         for (ObjectStore client : List.of(store, connect(Map.of()))) {
             assertThat(client.putIf("pointer", bytes("x"), first, later())).isEmpty();
         }

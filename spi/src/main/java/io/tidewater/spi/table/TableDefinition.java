@@ -1,5 +1,6 @@
 package io.tidewater.spi.table;
 
+import java.util.Objects;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
@@ -28,11 +29,16 @@ public record TableDefinition(
         long retentionMillis,
         List<ViewDefinition> views,
         List<IndexDefinition> indexes,
+        List<PlainView> plainViews,
         @Nullable Dropped dropped) {
     public static final int NO_FIELD = 0;
 
     /** The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}. */
     public record Dropped(String by, long atMillis, long untilMillis) {}
+
+    public TableDefinition {
+        plainViews = Objects.requireNonNullElse(plainViews, List.of());
+    }
 
     public TableDefinition(
             long id,
@@ -55,8 +61,7 @@ public record TableDefinition(
                 keyFieldId,
                 retentionMillis,
                 views,
-                indexes,
-                null);
+                indexes, List.of(), null);
     }
 
     /** The next revision, which null brings back. */
@@ -71,8 +76,15 @@ public record TableDefinition(
                 keyFieldId,
                 retentionMillis,
                 views,
-                indexes,
-                value);
+                indexes, plainViews, value);
+    }
+
+    public TableDefinition withPlainViews(List<PlainView> value) {
+        return new TableDefinition(id, name, revision + 1, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, value, dropped);
+    }
+
+    public Optional<PlainView> findPlainView(String viewName) {
+        return plainViews.stream().filter(view -> view.name().equalsIgnoreCase(viewName)).findFirst();
     }
 
     public boolean isLive() {

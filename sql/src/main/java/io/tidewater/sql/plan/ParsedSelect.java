@@ -1,5 +1,7 @@
 package io.tidewater.sql.plan;
 
+import java.util.function.Function;
+import java.util.Optional;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
@@ -26,12 +28,15 @@ public final class ParsedSelect {
 
     private final Map<String, List<String>> references = new LinkedHashMap<>();
     private final Set<Integer> shapingParameters = new TreeSet<>();
+    private final Query written;
+    private final Function<List<String>, Optional<ParsedSelect>> views;
     private final ClockWords clockWords;
     private final Query query;
     private final int parameterCount;
     private final boolean joins;
     private final boolean remembered;
     private int cteCount;
+    private int viewCount;
 
     /** A statement that is run once. */
     public ParsedSelect(Query written) {
@@ -39,6 +44,12 @@ public final class ParsedSelect {
     }
 
     ParsedSelect(Query written, boolean remembered) {
+        this(written, remembered, _ -> Optional.empty());
+    }
+
+    private ParsedSelect(Query written, boolean remembered, Function<List<String>, Optional<ParsedSelect>> views) {
+        this.written = written;
+        this.views = views;
         this.remembered = remembered;
         clockWords = ClockWords.in(written);
         query = rename(Confinement.apply(written), Map.of());
@@ -54,11 +65,20 @@ public final class ParsedSelect {
     private ParsedSelect(ParsedSelect original, Query changed) {
         references.putAll(original.references);
         shapingParameters.addAll(original.shapingParameters);
+        written = original.written;
+        views = original.views;
         clockWords = original.clockWords;
         query = changed;
         parameterCount = original.parameterCount;
         joins = original.joins;
         remembered = false;
+    }
+
+    /** The statement with a subquery for each name that {@code plainViews} knows. */
+    public ParsedSelect expand(Function<List<String>, Optional<ParsedSelect>> plainViews) {
+        return references.values().stream().anyMatch(path -> plainViews.apply(path).isPresent())
+                ? new ParsedSelect(written, false, plainViews)
+                : this;
     }
 
     /** By generated name, the names in FROM that are not CTEs. */
@@ -168,6 +188,14 @@ public final class ParsedSelect {
     private Relation renameTable(Relation.Table table, Map<String, String> ctes) {
         String generated = table.path().size() == 1 ? ctes.get(table.name().toLowerCase(Locale.ROOT)) : null;
         if (generated == null) {
+            ParsedSelect view = views.apply(table.path()).orElse(null);
+            if (view != null) {
+                if (++viewCount > MAX_TABLE_REFERENCES) {
+                    throw SqlErrors.invalid("Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, table.name());
+                }
+                // A view sees none of its reader's CTEs.
+                return new Relation.Derived(rename(Confinement.apply(view.written), Map.of()), table.alias().orNamed(table.name()));
+            }
             generated = "source_" + (references.size() + 1);
             references.put(generated, table.path());
         }

@@ -1,5 +1,8 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.sql.Access;
+import io.tidewater.core.TidewaterException;
+import java.util.function.Supplier;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
@@ -25,8 +28,10 @@ final class CatalogTables {
 
     private final Names names;
     private final ViewCompiler views;
+    private final Supplier<Selects> selects;
 
-    CatalogTables(Names names, ViewCompiler views) {
+    CatalogTables(Names names, ViewCompiler views, Supplier<Selects> selects) {
+        this.selects = selects;
         this.names = names;
         this.views = views;
     }
@@ -50,10 +55,10 @@ final class CatalogTables {
         return new ComputedTable(
                 "columns",
                 "table_name TEXT, column_name TEXT, ordinal INTEGER, type TEXT, nullable BOOLEAN",
-                (access, deadline) -> names.all(access).stream().flatMap(entry -> columnRows(entry, deadline)));
+                (access, deadline) -> names.all(access).stream().flatMap(entry -> columnRows(entry, access, deadline)));
     }
 
-    List<Described> describe(Entry entry, Deadline deadline) {
+    List<Described> describe(Entry entry, Access access, Deadline deadline) {
         return switch (entry.kind()) {
             case TABLE ->
                 entry.table().schema().columns().stream()
@@ -62,6 +67,7 @@ final class CatalogTables {
                         .toList();
             case VIEW ->
                 describe(views.compile(entry.table(), entry.view(), deadline).columns());
+            case PLAIN_VIEW -> describe(selects.get().describe(selects.get().parse(entry.plainView().sql(), 0, deadline), access, deadline).columns());
             case INDEX -> List.of();
         };
     }
@@ -76,9 +82,19 @@ final class CatalogTables {
         return entry.kind().name().toLowerCase(Locale.ROOT);
     }
 
-    private Stream<List<@Nullable Object>> columnRows(Entry entry, Deadline deadline) {
+    private Stream<List<@Nullable Object>> columnRows(Entry entry, Access access, Deadline deadline) {
         List<List<@Nullable Object>> rows = new ArrayList<>();
-        for (Described column : describe(entry, deadline)) {
+        List<Described> columns;
+        try {
+            columns = describe(entry, access, deadline);
+        } catch (TidewaterException e) {
+            // A plain view whose sources are gone, or closed to this caller, must not hide all other columns.
+            if (entry.kind() != ObjectKind.PLAIN_VIEW || e.code().isTransient()) {
+                throw e;
+            }
+            return Stream.empty();
+        }
+        for (Described column : columns) {
             rows.add(Arrays.asList(entry.name(), column.name(), rows.size() + 1, column.type(), column.nullable()));
         }
         return rows.stream();
@@ -96,7 +112,11 @@ final class CatalogTables {
                 table.timeColumn().map(Column::name).orElse(null),
                 table.keyColumn().map(Column::name).orElse(null),
                 table.retentionMillis() == 0 ? null : table.retentionMillis(),
-                entry.kind() == ObjectKind.VIEW ? entry.view().sql() : indexedColumn(entry));
+                switch (entry.kind()) {
+ case VIEW -> entry.view().sql();
+ case PLAIN_VIEW -> entry.plainView().sql();
+ case TABLE, INDEX -> indexedColumn(entry);
+});
     }
 
     private static List<@Nullable Object> droppedRow(TableDefinition table) {

@@ -68,7 +68,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         ViewCompiler views = new ViewCompiler(engine);
         names = new Names(cluster);
         log = new QueryLog(node, cluster);
-        catalogTables = new CatalogTables(names, views);
+        catalogTables = new CatalogTables(names, views, this::selects);
         systemTables = new SystemTables(Stream.concat(
                         otherSystemTables.stream(),
                         Stream.of(
@@ -79,7 +79,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);
-        ddl = new Ddl(cluster, readers.cuts(), names, parser, views, node.settings());
+        ddl = new Ddl(cluster, readers.cuts(), names, parser, views, selects, node.settings());
     }
 
     @Override
@@ -155,6 +155,10 @@ public final class Coordinator implements SqlService, AutoCloseable {
         log.close();
     }
 
+    private Selects selects() {
+        return selects;
+    }
+
     private Description describe(String sql, int start, Access access, Deadline deadline) {
         Engine.Description found = selects.describe(selects.parse(sql, start, deadline), access, deadline);
         return new Description(found.parameters(), found.columns());
@@ -217,7 +221,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
         }
         Names.Entry entry =
                 names.require(CommandParser.tableName(path), query.access(), Access.Right.READ, query.deadline());
-        return catalogTables.describe(entry, query.deadline());
+        return catalogTables.describe(entry, query.access(), query.deadline());
     }
 
     private static QueryResult description(List<CatalogTables.Described> columns, RunningQuery query) {

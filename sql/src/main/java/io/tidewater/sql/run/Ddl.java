@@ -1,5 +1,10 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.sql.plan.Confinement;
+import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.spi.table.PlainView;
+import java.util.Locale;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
@@ -43,9 +48,11 @@ final class Ddl {
     private final Names names;
     private final Parser parser;
     private final ViewCompiler views;
+    private final Selects selects;
     private final long undropMillis;
 
-    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views, Settings settings) {
+    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views, Selects selects, Settings settings) {
+        this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
         this.cuts = cuts;
@@ -102,6 +109,7 @@ final class Ddl {
                     awaitPartitions(table, query);
                 }
             }
+            case Command.CreateView create when create.kind() == ObjectKind.PLAIN_VIEW -> createPlainView(create, query);
             case Command.CreateView create -> createView(create, query);
             case Command.CreateIndex create -> {
                 TableDefinition table = table(create.table(), query);
@@ -133,6 +141,28 @@ final class Ddl {
         }
     }
 
+    private void createPlainView(Command.CreateView create, RunningQuery query) {
+        ParsedSelect select = selects.parse(query.sql(), create.start(), query.deadline());
+        List<String> sources = select.references().values().stream()
+                .filter(path -> !SystemTables.isNamedBy(path))
+                .map(path -> CommandParser.tableName(path).toLowerCase(Locale.ROOT))
+                .distinct()
+                .toList();
+        if (sources.isEmpty() || select.parameterCount() > 0) {
+            throw SqlErrors.invalid("A view must read one of your tables, and cannot have parameters");
+        }
+        TableDefinition table = find(sources.getFirst(), false, query).orElseThrow().table();
+        if (isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
+            for (ResultColumn column : selects.describe(select, query.access(), query.deadline()).columns()) {
+                if (Confinement.isClockWord(column.name())) {
+                    throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
+                }
+            }
+            String sql = query.sql().substring(create.start()).strip();
+            replace(Definitions.addPlainView(table, new PlainView(newId(), create.name(), sql, sources)), query);
+        }
+    }
+
     private void alter(Command.AlterTable alter, RunningQuery query) {
         Optional<Entry> entry = find(alter.name(), alter.ifExists(), query);
         if (entry.isEmpty()) {
@@ -154,11 +184,15 @@ final class Ddl {
     }
 
     private void drop(Command.Drop drop, Entry entry, RunningQuery query) {
-        TableDefinition table = entry.require(drop.kind()).table();
-        if (drop.kind() != ObjectKind.TABLE) {
+        // DROP VIEW takes either kind.
+        boolean anyView = drop.kind() == ObjectKind.PLAIN_VIEW && entry.kind() == ObjectKind.VIEW;
+        TableDefinition table = (anyView ? entry : entry.require(drop.kind())).table();
+        if (entry.kind() == ObjectKind.PLAIN_VIEW) {
+            replace(Definitions.dropPlainView(table, entry.plainView()), query);
+        } else if (drop.kind() != ObjectKind.TABLE) {
             replace(Definitions.dropStage(table, entry.name()), query);
         } else if (drop.restrict()
-                && !(table.views().isEmpty() && table.indexes().isEmpty())) {
+                && Names.entries(table).count() > 1) {
             throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
         } else if (drop.purge() || undropMillis == 0) {
             erase(table, query);

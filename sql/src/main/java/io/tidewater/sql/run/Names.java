@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -31,6 +32,10 @@ final class Names {
                     .filter(view -> view.name().equals(name))
                     .findFirst()
                     .orElseThrow();
+        }
+
+        PlainView plainView() {
+            return table.findPlainView(name).orElseThrow();
         }
 
         Entry require(ObjectKind wanted) {
@@ -140,10 +145,11 @@ final class Names {
     }
 
     static Stream<Entry> entries(TableDefinition table) {
-        return Stream.concat(
+        return Stream.of(
                 Stream.of(new Entry(ObjectKind.TABLE, table.name(), table)),
-                Stream.concat(
-                        table.views().stream().map(view -> new Entry(ObjectKind.VIEW, view.name(), table)),
-                        table.indexes().stream().map(index -> new Entry(ObjectKind.INDEX, index.name(), table))));
+                table.views().stream().map(view -> new Entry(ObjectKind.VIEW, view.name(), table)),
+                table.plainViews().stream().map(view -> new Entry(ObjectKind.PLAIN_VIEW, view.name(), table)),
+                table.indexes().stream().map(index -> new Entry(ObjectKind.INDEX, index.name(), table)))
+                .flatMap(entries -> entries);
     }
 }

@@ -83,9 +83,10 @@ final class Selects {
         private final Inputs inputs;
         private Plan plan;
 
-        private Planned(ParsedSelect parsed, List<@Nullable Object> params, RunningQuery query, boolean shown) {
+        private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, boolean shown) {
             this.query = query;
             Deadline deadline = query.deadline();
+            ParsedSelect parsed = expandViews(written, query.access(), deadline);
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
@@ -221,10 +222,23 @@ final class Selects {
     }
 
     /** Under the tables' current schemas. */
-    Engine.Description describe(ParsedSelect statement, Access access, Deadline deadline) {
+    Engine.Description describe(ParsedSelect written, Access access, Deadline deadline) {
+        ParsedSelect statement = expandViews(written, access, deadline);
         Map<String, Entry> entries = lookUp(statement, access, deadline);
         return planner.describe(
                 statement, sources(statement, entries, table -> table.schema().version(), deadline), deadline);
+    }
+
+    /** The caller's own rights count for all that a view reads. */
+    private ParsedSelect expandViews(ParsedSelect statement, Access access, Deadline deadline) {
+        return statement.expand(path -> SystemTables.isNamedBy(path)
+                ? Optional.empty()
+                : names.findKnown(CommandParser.tableName(path))
+                        .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
+                        .map(entry -> {
+                            access.require(Access.Right.READ, entry.table());
+                            return parse(entry.plainView().sql(), 0, deadline);
+                        }));
     }
 
     private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {

@@ -45,10 +45,10 @@ public sealed interface Command {
         }
     }
 
-    record CreateView(String name, boolean ifNotExists, int start) implements Definition {
+    record CreateView(ObjectKind kind, String name, boolean ifNotExists, int start) implements Definition {
         @Override
         public String tag() {
-            return "CREATE MATERIALIZED VIEW";
+            return "CREATE " + kind.words();
         }
     }
 
@@ -95,6 +95,7 @@ public sealed interface Command {
     enum ObjectKind {
         TABLE("TABLE"),
         VIEW("MATERIALIZED VIEW"),
+        PLAIN_VIEW("VIEW"),
         INDEX("SEARCH INDEX");
 
         private final String words;

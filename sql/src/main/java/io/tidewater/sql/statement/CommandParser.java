@@ -111,14 +111,15 @@ public final class CommandParser {
         if (tokens.accept("TABLE")) {
             return ended(createTable());
         }
-        if (tokens.accept("MATERIALIZED VIEW")) {
+        boolean materialized = tokens.accept("MATERIALIZED VIEW");
+        if (materialized || tokens.accept("VIEW")) {
             boolean ifNotExists = tokens.accept("IF NOT EXISTS");
             String name = tableName(path());
             tokens.expect("AS");
-            return new Command.CreateView(name, ifNotExists, queryStart());
+            return new Command.CreateView(materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, queryStart());
         }
         if (!tokens.accept("SEARCH INDEX")) {
-            throw tokens.expected("TABLE, MATERIALIZED VIEW or SEARCH INDEX");
+            throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
         }
         boolean ifNotExists = tokens.accept("IF NOT EXISTS");
         String name = tableName(path());
@@ -255,12 +256,14 @@ public final class CommandParser {
         ObjectKind kind;
         if (tokens.accept("TABLE")) {
             kind = ObjectKind.TABLE;
-        } else if (tokens.accept("MATERIALIZED VIEW") || tokens.accept("VIEW")) {
+        } else if (tokens.accept("MATERIALIZED VIEW")) {
             kind = ObjectKind.VIEW;
+        } else if (tokens.accept("VIEW")) {
+            kind = ObjectKind.PLAIN_VIEW;
         } else if (tokens.accept("SEARCH INDEX") || tokens.accept("INDEX")) {
             kind = ObjectKind.INDEX;
         } else {
-            throw tokens.expected("TABLE, MATERIALIZED VIEW or SEARCH INDEX");
+            throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");
         }
         boolean ifExists = tokens.accept("IF EXISTS");
         String name = tableName(path());

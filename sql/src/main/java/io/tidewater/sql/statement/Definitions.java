@@ -1,5 +1,6 @@
 package io.tidewater.sql.statement;
 
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
@@ -91,6 +92,15 @@ public final class Definitions {
     public static TableDefinition addView(TableDefinition table, ViewDefinition view) {
         objectName(view.name());
         return withStages(table, plus(table.views(), view), table.indexes());
+    }
+
+    public static TableDefinition addPlainView(TableDefinition table, PlainView view) {
+        objectName(view.name());
+        return table.withPlainViews(plus(table.plainViews(), view));
+    }
+
+    public static TableDefinition dropPlainView(TableDefinition table, PlainView view) {
+        return table.withPlainViews(table.plainViews().stream().filter(kept -> !kept.equals(view)).toList());
     }
 
     public static TableDefinition addIndex(TableDefinition table, Command.CreateIndex command, long id) {
@@ -220,7 +230,7 @@ public final class Definitions {
                 table.keyFieldId(),
                 retentionMillis,
                 table.views(),
-                table.indexes());
+                table.indexes(), table.plainViews(), table.dropped());
     }
 
     private static TableDefinition withStages(
@@ -238,7 +248,7 @@ public final class Definitions {
                 table.keyFieldId(),
                 table.retentionMillis(),
                 views,
-                indexes);
+                indexes, table.plainViews(), table.dropped());
     }
 
     private static String objectName(String name) {

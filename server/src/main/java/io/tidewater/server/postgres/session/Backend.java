@@ -1,5 +1,7 @@
 package io.tidewater.server.postgres.session;
 
+import io.tidewater.spi.table.PlainView;
+import java.util.HashSet;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -275,8 +277,22 @@ final class Backend {
         };
     }
 
-    /** In lower case, at least the names that the statement reads: all that stand after its first FROM. */
-    private static Set<String> namesIn(String sql) {
+    /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
+    private Set<String> namesIn(String sql) {
+        Set<String> names = new HashSet<>(namesWrittenIn(sql));
+        List<PlainView> views = services.cluster().state().liveTables().flatMap(table -> table.definition().plainViews().stream()).toList();
+        for (int known = 0; known < names.size(); ) {
+            known = names.size();
+            for (PlainView view : views) {
+                if (names.contains(view.name().toLowerCase(Locale.ROOT))) {
+                    names.addAll(view.sources());
+                }
+            }
+        }
+        return names;
+    }
+
+    private static Set<String> namesWrittenIn(String sql) {
         return Lexer.all(sql).stream()
                 .dropWhile(lexeme ->
                         !lexeme.is("from") && !lexeme.is("table") && !lexeme.is("pivot") && !lexeme.is("unpivot"))
@@ -288,6 +304,7 @@ final class Backend {
     private List<TableDefinition> tablesWith(Set<String> names) {
         return readableTables().stream()
                 .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
+                        || table.plainViews().stream().anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
                         || table.views().stream()
                                 .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
                 .toList();

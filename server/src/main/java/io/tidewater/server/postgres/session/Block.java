@@ -96,6 +96,7 @@ final class Block {
         Map<String, Long> ids = new HashMap<>();
         for (TableDefinition table : tables) {
             ids.put(table.name().toLowerCase(Locale.ROOT), table.id());
+            table.plainViews().forEach(view -> ids.put(view.name().toLowerCase(Locale.ROOT), view.id()));
             table.views().forEach(view -> ids.put(view.name().toLowerCase(Locale.ROOT), view.id()));
         }
         return ids;

@@ -23,7 +23,8 @@ pg_roles = SELECT 10 AS oid, 'tidewater' AS rolname, false AS rolsuper, true AS 
 
 pg_class = SELECT oid, name AS relname, 2200 AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner, 0 AS relam,
     0 AS reltablespace, 0 AS relpages, CAST(-1 AS REAL) AS reltuples, 0 AS reltoastrelid, false AS relhasindex,
-    'p' AS relpersistence, CASE kind WHEN 'view' THEN 'm' ELSE 'r' END AS relkind, 0 AS relchecks, false AS relhasrules,
+    'p' AS relpersistence, CASE kind WHEN 'view' THEN 'm' WHEN 'plain_view' THEN 'v' ELSE 'r' END AS relkind,
+    0 AS relchecks, false AS relhasrules,
     false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
     true AS relispopulated, 'd' AS relreplident, false AS relispartition, CAST(NULL AS TEXT[]) AS relacl,
     CAST(NULL AS TEXT[]) AS reloptions, CAST(NULL AS TEXT) AS relpartbound
@@ -43,6 +44,9 @@ pg_type = SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, typlen, 'b' A
 
 pg_tables = SELECT 'public' AS schemaname, name AS tablename, 'tidewater' AS tableowner FROM pg_relations WHERE kind = 'table';
 
+pg_views = SELECT 'public' AS schemaname, name AS viewname, 'tidewater' AS viewowner, definition
+  FROM pg_relations WHERE kind = 'plain_view';
+
 pg_matviews = SELECT 'public' AS schemaname, name AS matviewname, 'tidewater' AS matviewowner, true AS ispopulated, definition
   FROM pg_relations WHERE kind = 'view';
 
@@ -51,12 +55,12 @@ information_schema.schemata = SELECT 'tidewater' AS catalog_name, nspname AS sch
 
 -- PostgreSQL leaves materialized views out of these, but a dashboard's editor should offer them.
 information_schema.tables = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, name AS table_name,
-    CASE kind WHEN 'view' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
+    CASE kind WHEN 'table' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type
   FROM pg_relations;
 
 information_schema.views = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, name AS table_name,
     definition AS view_definition
-  FROM pg_relations WHERE kind = 'view';
+  FROM pg_relations WHERE kind <> 'table';
 
 information_schema.columns = SELECT 'tidewater' AS table_catalog, 'public' AS table_schema, table_name, column_name,
     ordinal AS ordinal_position, CAST(NULL AS TEXT) AS column_default,
@@ -98,4 +102,3 @@ pg_sequence = SELECT 0 AS seqrelid, 0 AS seqstart, 0 AS seqincrement, 0 AS seqmi
 pg_statistic_ext = SELECT 0 AS oid, 0 AS stxrelid, 0 AS stxnamespace, '' AS stxname, [''] AS stxkind,
   0 AS stxstattarget WHERE false;
 pg_tablespace = SELECT 0 AS oid, '' AS spcname WHERE false;
-pg_views = SELECT '' AS schemaname, '' AS viewname, '' AS viewowner, '' AS definition WHERE false;
