@@ -103,8 +103,10 @@ public final class LakePart implements AutoCloseable {
                         (query, _, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
         part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));
         hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
-        cluster.subscribe(part.roles::update);
-        cluster.subscribe(part.durableTables::update);
+        cluster.subscribe(state -> {
+            part.roles.update(state);
+            part.durableTables.update(state);
+        });
         return part;
     }
 
