@@ -1,22 +1,16 @@
 package io.tidewater.cli;
 
-import picocli.CommandLine.Mixin;
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.Node;
 import io.tidewater.server.PromptThreads;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(

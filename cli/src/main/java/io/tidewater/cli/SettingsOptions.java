@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 
 /** How a command gets a node's settings. */
 final class SettingsOptions {
-    @Option(names = "--config", paramLabel = "FILE", description = "A node's settings as key=value lines (Java properties, UTF-8).")
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "A node's settings as key=value lines (Java properties, UTF-8).")
     private @Nullable Path config;
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting, which overrides the file.")

@@ -9,14 +9,11 @@ import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
-import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -57,9 +54,11 @@ class BackupTest {
             processes.replan(3, Map.of("store.prefix", "new"));
             cluster.up();
 
-            int count = cluster.sql("SELECT count(*) FROM bills").at("/rows/0/0").asInt();
+            int count =
+                    cluster.sql("SELECT count(*) FROM bills").at("/rows/0/0").asInt();
             assertThat(count).isGreaterThanOrEqualTo(durable);
-            assertThat(cluster.sql("SELECT count(*), max(n), max(c) FROM counts").get("rows"))
+            assertThat(cluster.sql("SELECT count(*), max(n), max(c) FROM counts")
+                            .get("rows"))
                     .hasToString("[[%d,%<d,1]]".formatted(count));
             insert(cluster, "bills", 0);
             String failures = "";
@@ -96,7 +95,9 @@ class BackupTest {
 
     private static void insert(TestCluster cluster, String table, int value) {
         try {
-            String token = cluster.sql("INSERT INTO %s VALUES (%d)".formatted(table, value)).get("token").asText();
+            String token = cluster.sql("INSERT INTO %s VALUES (%d)".formatted(table, value))
+                    .get("token")
+                    .asText();
             cluster.api().post("/v1/wait", Api.object().put("tokens", token).put("stage", "durable"));
         } catch (IOException e) {
             throw new AssertionError(e);
@@ -105,11 +106,20 @@ class BackupTest {
 
     /** Deletes one of a table's restored objects, and returns its key. */
     private String delete(TestCluster cluster, String table, String suffix) throws IOException {
-        String id = cluster.sql("SELECT printf('%%016x', table_id) FROM system.tables WHERE name = '%s'".formatted(table)).at("/rows/0/0").asText();
+        String id = cluster.sql(
+                        "SELECT printf('%%016x', table_id) FROM system.tables WHERE name = '%s'".formatted(table))
+                .at("/rows/0/0")
+                .asText();
         String key = directory.resolve("backup").relativize(fileOf(id, suffix)).toString();
         Roster.StoreEntry store = cluster.processes().roster().store();
         try (StoreClient client = new StoreClient(
-                new Settings(Map.of("store.url", store.url(), "store.access_key", store.accessKey(), "store.secret_key", store.secretKey())),
+                new Settings(Map.of(
+                        "store.url",
+                        store.url(),
+                        "store.access_key",
+                        store.accessKey(),
+                        "store.secret_key",
+                        store.secretKey())),
                 new Metrics())) {
             client.store().delete(List.of("new/" + key), Deadline.afterMillis(60_000));
         }
@@ -118,13 +128,19 @@ class BackupTest {
 
     private Path fileOf(String tableId, String suffix) throws IOException {
         try (Stream<Path> files = Files.walk(directory.resolve("backup/tables").resolve(tableId))) {
-            return files.filter(file -> file.toString().endsWith(suffix)).max(Path::compareTo).orElseThrow();
+            return files.filter(file -> file.toString().endsWith(suffix))
+                    .max(Path::compareTo)
+                    .orElseThrow();
         }
     }
 
     private TestCluster.Result run(String command, String... more) {
         return TestCluster.run(Stream.concat(
-                        Stream.of(command, directory.resolve("backup").toString(), "--config", directory.resolve("cluster/conf/n1.properties").toString()),
+                        Stream.of(
+                                command,
+                                directory.resolve("backup").toString(),
+                                "--config",
+                                directory.resolve("cluster/conf/n1.properties").toString()),
                         Stream.of(more))
                 .toArray(String[]::new));
     }

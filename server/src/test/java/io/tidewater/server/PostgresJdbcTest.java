@@ -180,8 +180,10 @@ class PostgresJdbcTest {
 
     @Test
     void aBlockReadsAPlainViewsTablesAtItsCut() throws SQLException {
-        run("CREATE TABLE lefts (n INTEGER) WITH (partitions = 1); CREATE TABLE rights (n INTEGER) WITH (partitions = 1)");
-        run("CREATE VIEW sides AS FROM lefts UNION ALL FROM rights; CREATE VIEW side_count AS SELECT count(*) FROM sides");
+        run(
+                "CREATE TABLE lefts (n INTEGER) WITH (partitions = 1); CREATE TABLE rights (n INTEGER) WITH (partitions = 1)");
+        run(
+                "CREATE VIEW sides AS FROM lefts UNION ALL FROM rights; CREATE VIEW side_count AS SELECT count(*) FROM sides");
         assertThat(run("SELECT viewname FROM pg_catalog.pg_views ORDER BY 1")).containsExactly("side_count", "sides");
         connection.setAutoCommit(false);
         assertThat(run("SELECT * FROM side_count")).containsExactly("0");

@@ -54,14 +54,17 @@ class SqlStatementsTest {
         rows("INSERT INTO uses VALUES (1, 10), (1, 20), (2, 5)");
         rows("INSERT INTO prices VALUES (1, 3), (2, 7)");
         rows("CREATE VIEW charges AS SELECT tariff, wh * cents AS due FROM uses JOIN prices USING (tariff);");
-        rows("CREATE VIEW owed AS SELECT tariff, max(due) AS due FROM charges WHERE now() > DATE '2000-01-01' GROUP BY 1");
+        rows(
+                "CREATE VIEW owed AS SELECT tariff, max(due) AS due FROM charges WHERE now() > DATE '2000-01-01' GROUP BY 1");
         rows("CREATE VIEW IF NOT EXISTS owed AS FROM prices");
         rows("ALTER TABLE uses ADD COLUMN note TEXT");
 
         assertThat(rows("SELECT o.due FROM public.owed o WHERE tariff = $1", 1)).isEqualTo("[[60]]");
-        assertThat(rows("WITH prices AS (SELECT 2 AS tariff, 0 AS cents) SELECT min(due) FROM charges")).isEqualTo("[[30]]");
+        assertThat(rows("WITH prices AS (SELECT 2 AS tariff, 0 AS cents) SELECT min(due) FROM charges"))
+                .isEqualTo("[[30]]");
         assertThat(rows("WITH charges AS (SELECT 4) FROM charges")).isEqualTo("[[4]]");
-        assertThat(rows("SELECT column_name FROM system.columns WHERE table_name = 'owed' ORDER BY ordinal")).isEqualTo("[[tariff], [due]]");
+        assertThat(rows("SELECT column_name FROM system.columns WHERE table_name = 'owed' ORDER BY ordinal"))
+                .isEqualTo("[[tariff], [due]]");
         rows("INSERT INTO uses (tariff, wh) FROM owed WHERE tariff = 2");
         assertThat(rows("SELECT due FROM owed WHERE tariff = 2")).isEqualTo("[[245]]");
 
@@ -76,7 +79,8 @@ class SqlStatementsTest {
 
         rows("DROP TABLE prices");
         assertThat(failure(ErrorCode.NOT_FOUND, "FROM owed")).hasMessageContaining("prices");
-        assertThat(rows("SELECT DISTINCT table_name FROM system.columns WHERE table_name IN ('owed', 'uses')")).isEqualTo("[[uses]]");
+        assertThat(rows("SELECT DISTINCT table_name FROM system.columns WHERE table_name IN ('owed', 'uses')"))
+                .isEqualTo("[[uses]]");
         rows("DROP VIEW owed");
         failure(ErrorCode.NOT_FOUND, "DESCRIBE owed");
         rows("DROP TABLE uses");

@@ -32,7 +32,12 @@ record BackupFolder(Path root) {
     private static final long RANGE_MILLIS = 300_000;
 
     /** @param checksums by key, each object's CRC-32C */
-    record Index(int format, String takenAt, ClusterRecord cluster, List<TableImages.Image> tables, Map<String, Long> checksums) {}
+    record Index(
+            int format,
+            String takenAt,
+            ClusterRecord cluster,
+            List<TableImages.Image> tables,
+            Map<String, Long> checksums) {}
 
     interface Writing {
         void to(OutputStream out) throws IOException;
@@ -43,7 +48,8 @@ record BackupFolder(Path root) {
         Path mark = Files.createDirectories(root).resolve("tidewater-backup");
         if (!Files.exists(mark)) {
             if (!PathUtils.isEmptyDirectory(root)) {
-                throw new IllegalArgumentException(root + " holds other files. Name an empty folder, or an earlier backup");
+                throw new IllegalArgumentException(
+                        root + " holds other files. Name an empty folder, or an earlier backup");
             }
             Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
             Files.createFile(mark);
@@ -93,7 +99,8 @@ record BackupFolder(Path root) {
 
     boolean holds(String key, long checksum) {
         try {
-            return Files.exists(fileOf(key)) && FileUtils.checksum(fileOf(key).toFile(), new CRC32C()).getValue() == checksum;
+            return Files.exists(fileOf(key))
+                    && FileUtils.checksum(fileOf(key).toFile(), new CRC32C()).getValue() == checksum;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -18,7 +18,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,7 +55,8 @@ public final class Backups implements AutoCloseable {
             if (lock.tryLock() == null) {
                 throw new IOException("Another backup is writing to " + directory);
             }
-            Map<String, Long> held = new ConcurrentHashMap<>(folder.index().map(BackupFolder.Index::checksums).orElse(Map.of()));
+            Map<String, Long> held = new ConcurrentHashMap<>(
+                    folder.index().map(BackupFolder.Index::checksums).orElse(Map.of()));
             for (int pass = 1; ; pass++) {
                 try {
                     return copy(folder, held);
@@ -74,10 +74,12 @@ public final class Backups implements AutoCloseable {
     /** The cluster's record goes last, so no node can start from a part of the backup, and a failed restore can be run again. */
     public Summary restore(Path directory) throws IOException {
         BackupFolder folder = new BackupFolder(directory);
-        BackupFolder.Index index = folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
+        BackupFolder.Index index =
+                folder.index().orElseThrow(() -> new IllegalArgumentException("There is no backup in " + directory));
         requireUnused(index);
         index.checksums().entrySet().stream()
-                .gather(Gatherers.mapConcurrent(PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
+                .gather(Gatherers.mapConcurrent(
+                        PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
         index.tables().forEach(images::install);
         records.plant(index.cluster());
@@ -122,25 +124,35 @@ public final class Backups implements AutoCloseable {
 
     /** All that may be there already is what an earlier try at this restore left. */
     private void requireUnused(BackupFolder.Index index) {
-        Set<String> pointers = index.tables().stream().map(table -> Keys.pointer(table.tableId())).collect(Collectors.toSet());
-        new TableStore(store).forEachPage("", LIST_MILLIS, keys -> keys.stream()
-                .filter(key -> !index.checksums().containsKey(key) && !pointers.contains(key))
-                .findFirst()
-                .ifPresent(key -> {
-                    throw new IllegalArgumentException(
-                            "%s is in use: it holds %s. Restore to an empty bucket or store.prefix".formatted(store.address(), key));
-                }));
+        Set<String> pointers = index.tables().stream()
+                .map(table -> Keys.pointer(table.tableId()))
+                .collect(Collectors.toSet());
+        new TableStore(store)
+                .forEachPage(
+                        "",
+                        LIST_MILLIS,
+                        keys -> keys.stream()
+                                .filter(key -> !index.checksums().containsKey(key) && !pointers.contains(key))
+                                .findFirst()
+                                .ifPresent(key -> {
+                                    throw new IllegalArgumentException(
+                                            "%s is in use: it holds %s. Restore to an empty bucket or store.prefix"
+                                                    .formatted(store.address(), key));
+                                }));
     }
 
     private String upload(BackupFolder folder, String key, long checksum) {
         if (!folder.holds(key, checksum)) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST,
+                    "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
         }
         store.putFile(key, folder.fileOf(key), Deadline.afterMillis(UPLOAD_MILLIS));
         return key;
     }
 
     private static Summary summarize(BackupFolder.Index index, int copiedFiles) {
-        return new Summary(index.takenAt(), index.tables().size(), index.checksums().size(), copiedFiles);
+        return new Summary(
+                index.takenAt(), index.tables().size(), index.checksums().size(), copiedFiles);
     }
 }

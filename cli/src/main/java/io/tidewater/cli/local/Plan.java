@@ -1,15 +1,15 @@
 package io.tidewater.cli.local;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.tidewater.server.auth.Secrets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param settings those that the operator gave, for every node
  */
 public record Plan(
-        int format, int nodes, int voters, int port, Map<String, String> settings, String accessKey, String secretKey, List<String> removed) {
+        int format,
+        int nodes,
+        int voters,
+        int port,
+        Map<String, String> settings,
+        String accessKey,
+        String secretKey,
+        List<String> removed) {
     public static final int VOTERS = 3;
     public static final int DEFAULT_PORT = 7400;
     static final String HOST = "127.0.0.1";
@@ -84,7 +91,15 @@ public record Plan(
     }
 
     Plan without(String nodeId) {
-        return new Plan(format, nodes, voters, port, settings, accessKey, secretKey, Stream.concat(removed.stream(), Stream.of(nodeId)).toList());
+        return new Plan(
+                format,
+                nodes,
+                voters,
+                port,
+                settings,
+                accessKey,
+                secretKey,
+                Stream.concat(removed.stream(), Stream.of(nodeId)).toList());
     }
 
     public List<String> nodeIds() {

@@ -1,6 +1,5 @@
 package io.tidewater.cli.local;
 
-import java.net.URI;
 import static io.tidewater.cli.local.LocalCluster.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import io.tidewater.core.Deadline;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -79,7 +79,9 @@ final class Capacity {
                         .mapToLong(column -> 24 + column.name().length())
                         .sum()
                 + table.views().stream().mapToLong(view -> view.sql().length()).sum()
- + table.plainViews().stream().mapToLong(view -> 256 + view.sql().length()).sum();
+                + table.plainViews().stream()
+                        .mapToLong(view -> 256 + view.sql().length())
+                        .sum();
     }
 
     private static Problem full(String why) {

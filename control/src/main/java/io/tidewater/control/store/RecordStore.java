@@ -1,7 +1,5 @@
 package io.tidewater.control.store;
 
-import java.util.Optional;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.core.Deadline;
@@ -11,7 +9,9 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and replaces the cluster record. Calls block, and fail with UNAVAILABLE if the store does not answer. */
@@ -39,7 +39,8 @@ public final class RecordStore {
     public void plant(ClusterRecord record) {
         ClusterRecord orphan = record.ownedBy(0, Map.of());
         if (!replace(new Stored(ClusterRecord.NONE, null), orphan).record().equals(orphan)) {
-            throw new TidewaterException(ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
+            throw new TidewaterException(
+                    ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.lake.catalog;
 
-import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.wire.Codec;
@@ -15,6 +14,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.node.Codecs;
 import io.tidewater.spi.node.GroupMethod;
 import io.tidewater.spi.objects.FileCache;
+import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Threads;
 import java.util.List;
 import java.util.Map;
@@ -164,7 +164,10 @@ public final class NodeCatalog {
             String key = Keys.root(tableId, pointer.commit());
             Optional<ObjectStore.Versioned> found = store.objects().get(key, deadline);
             // A root is deleted only after the pointer has moved on.
-            if (found.isEmpty() && store.head(tableId, deadline).filter(head -> head.pointer().equals(pointer)).isPresent()) {
+            if (found.isEmpty()
+                    && store.head(tableId, deadline)
+                            .filter(head -> head.pointer().equals(pointer))
+                            .isPresent()) {
                 throw store.missing(key);
             }
             found.ifPresent(root -> adopt(Root.fromBytes(key, root.bytes()), Map.of()));

@@ -1,6 +1,5 @@
 package io.tidewater.lake.catalog;
 
-import java.nio.file.NoSuchFileException;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -13,6 +12,7 @@ import io.tidewater.lake.format.StateCodec;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Threads;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -109,9 +109,7 @@ public final class TableStore {
     }
 
     public byte[] read(String key, Deadline deadline) {
-        return store.get(key, deadline)
-                .orElseThrow(() -> missing(key))
-                .bytes();
+        return store.get(key, deadline).orElseThrow(() -> missing(key)).bytes();
     }
 
     /** Visits the keys with a prefix, a page at a time. */
@@ -140,12 +138,14 @@ public final class TableStore {
     public TidewaterException missing(String key) {
         return new TidewaterException(
                 ErrorCode.UNAVAILABLE,
-                "The file %s is missing. If that lasts, put it back or restore a backup".formatted(store.locationOf(key)),
+                "The file %s is missing. If that lasts, put it back or restore a backup"
+                        .formatted(store.locationOf(key)),
                 new NoSuchFileException(key));
     }
 
     public static boolean isMissingFile(Throwable failure) {
-        return failure instanceof NoSuchFileException || (failure.getCause() != null && isMissingFile(failure.getCause()));
+        return failure instanceof NoSuchFileException
+                || (failure.getCause() != null && isMissingFile(failure.getCause()));
     }
 
     public static TidewaterException dropped(long tableId) {

@@ -1,10 +1,10 @@
 package io.tidewater.lake.commit;
 
-import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Method;
+import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Task;

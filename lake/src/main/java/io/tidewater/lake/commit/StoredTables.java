@@ -1,9 +1,5 @@
 package io.tidewater.lake.commit;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
-import io.tidewater.spi.node.NodeContext;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
@@ -19,12 +15,15 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.StateReader;
 import io.tidewater.spi.log.PartitionState;
-import io.tidewater.spi.node.Peers;
+import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Trouble;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Creates, alters and drops tables in the store, from any node and whether or not they have a committer. */
 public final class StoredTables implements DurableTables {
@@ -38,7 +37,8 @@ public final class StoredTables implements DurableTables {
     private final Runnable onDrop;
     private final Map<Long, Trouble> unreadable = new ConcurrentHashMap<>();
 
-    public StoredTables(Cluster cluster, NodeContext node, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
+    public StoredTables(
+            Cluster cluster, NodeContext node, NodeCatalog catalog, LakeSettings settings, Runnable onDrop) {
         this.cluster = cluster;
         this.node = node;
         this.catalog = catalog;
@@ -86,11 +86,12 @@ public final class StoredTables implements DurableTables {
         }
         long timeoutMillis = Math.min(COMMITTER_TIMEOUT_MILLIS, deadline.remainingMillis() / 2);
         try {
-            deadline.await(node.peers().call(
-                    placement.committer(),
-                    Committer.DEFINE,
-                    new Committer.Definition(table, incarnation),
-                    timeoutMillis));
+            deadline.await(node.peers()
+                    .call(
+                            placement.committer(),
+                            Committer.DEFINE,
+                            new Committer.Definition(table, incarnation),
+                            timeoutMillis));
             return true;
         } catch (TidewaterException e) {
             Trouble.report("Asking the committer to alter table " + table.name(), e);
@@ -119,7 +120,9 @@ public final class StoredTables implements DurableTables {
             forgetTrouble(tableId);
         } catch (TidewaterException e) {
             if (TableStore.isMissingFile(e)) {
-                unreadable.computeIfAbsent(tableId, _ -> node.background().trouble("Recovering partitions", tableId)).failed(e);
+                unreadable
+                        .computeIfAbsent(tableId, _ -> node.background().trouble("Recovering partitions", tableId))
+                        .failed(e);
             }
             throw e;
         }
@@ -127,7 +130,9 @@ public final class StoredTables implements DurableTables {
 
     /** Forgets the troubles of tables that have been erased. */
     public void update(ClusterState state) {
-        unreadable.keySet().stream().filter(tableId -> !state.tables().containsKey(tableId)).forEach(this::forgetTrouble);
+        unreadable.keySet().stream()
+                .filter(tableId -> !state.tables().containsKey(tableId))
+                .forEach(this::forgetTrouble);
     }
 
     private void forgetTrouble(long tableId) {

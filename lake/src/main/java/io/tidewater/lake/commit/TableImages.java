@@ -3,8 +3,6 @@ package io.tidewater.lake.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
@@ -19,8 +17,6 @@ import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Picks one committed version of a table for a backup, and makes it current in another store. It needs no node. Calls block. */
@@ -40,7 +36,9 @@ public final class TableImages {
 
     /** The current version, borrowed as by an outside reader. Its files can still go missing, if copying them outlasts the loan. */
     public Image borrow(long tableId) {
-        Pointer pointer = store.head(tableId, soon()).orElseThrow(() -> store.missing(Keys.pointer(tableId))).pointer();
+        Pointer pointer = store.head(tableId, soon())
+                .orElseThrow(() -> store.missing(Keys.pointer(tableId)))
+                .pointer();
         if (pointer.dropped()) {
             throw store.missing(Keys.pointer(tableId));
         }
@@ -53,7 +51,9 @@ public final class TableImages {
         Root root = store.root(image.tableId(), image.pointer().commit(), soon());
         return Stream.concat(
                 root.metadataKeys().stream(),
-                root.manifests().stream().flatMap(ref -> entries(root, ref).stream()).map(FileEntry::key));
+                root.manifests().stream()
+                        .flatMap(ref -> entries(root, ref).stream())
+                        .map(FileEntry::key));
     }
 
     /** The version's objects must be in this store already, and no cluster may be using it. */
@@ -64,23 +64,32 @@ public final class TableImages {
         if (!location.equals(old.metadataLocation())) {
             relocate(store.root(image.tableId(), old.commit(), soon()));
         }
-        objects.put(Keys.pointer(image.tableId()), Pointer.to(old.commit(), old.incarnation(), old.term(), location).toBytes(), soon());
+        objects.put(
+                Keys.pointer(image.tableId()),
+                Pointer.to(old.commit(), old.incarnation(), old.term(), location)
+                        .toBytes(),
+                soon());
     }
 
     /** Iceberg names files by their whole location, so other engines would go on reading the old bucket. */
     private void relocate(Root old) {
         ObjectStore objects = store.objects();
-        Root root = old.withManifests(old.manifests().stream().map(ref -> relocate(old, ref)).toList());
+        Root root = old.withManifests(
+                old.manifests().stream().map(ref -> relocate(old, ref)).toList());
         long tableId = root.table().id();
         CommitId commit = root.snapshot().commit();
         objects.put(Keys.root(tableId, commit), root.toBytes(), soon());
         objects.put(Keys.manifestList(tableId, commit), ManifestList.encode(root, objects::locationOf), soon());
-        objects.put(Keys.metadata(tableId, commit), MetadataJson.render(root, objects::locationOf).getBytes(UTF_8), soon());
+        objects.put(
+                Keys.metadata(tableId, commit),
+                MetadataJson.render(root, objects::locationOf).getBytes(UTF_8),
+                soon());
     }
 
     private ManifestRef relocate(Root root, ManifestRef ref) {
         List<FileEntry> entries = entries(root, ref);
-        byte[] bytes = ManifestCodec.encode(root.table(), Keys.version(ref.key()), ref.shelf().byDay(), entries, store.objects()::locationOf);
+        byte[] bytes = ManifestCodec.encode(
+                root.table(), Keys.version(ref.key()), ref.shelf().byDay(), entries, store.objects()::locationOf);
         store.objects().put(ref.key(), bytes, soon());
         return ManifestRef.of(ref.key(), bytes.length, ref.shelf(), entries);
     }

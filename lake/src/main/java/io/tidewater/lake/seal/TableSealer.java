@@ -259,7 +259,8 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private void send(SealQueue.Attempt attempt, String committer) {
-        Committer.Proposal proposal = new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
+        Committer.Proposal proposal =
+                new Committer.Proposal(tableId, incarnation, revision, attempt.append(), attempt.trickle());
         services.node()
                 .peers()
                 .call(committer, Committer.APPEND, proposal, PROPOSAL_TIMEOUT_MILLIS)

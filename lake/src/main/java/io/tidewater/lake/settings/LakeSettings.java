@@ -21,8 +21,10 @@ public record LakeSettings(
 
     private static final Setting<Long> SEAL_MAX_BYTES = Setting.bytes(
             "seal.max_bytes", "64MiB", "A node seals a table's rows into a file once it leads this much of them.");
-    private static final Setting<Long> SEAL_INTERVAL =
-            Setting.millis("seal.interval", "15s", "The longest that a replicated row waits to be sealed. A trickle of rows waits up to 1.8 times as long, to save requests.");
+    private static final Setting<Long> SEAL_INTERVAL = Setting.millis(
+            "seal.interval",
+            "15s",
+            "The longest that a replicated row waits to be sealed. A trickle of rows waits up to 1.8 times as long, to save requests.");
     private static final Setting<Long> SEAL_GAP = Setting.millis(
             "seal.min_gap",
             "250ms",

@@ -209,8 +209,8 @@ final class Compactor implements AutoCloseable {
                         MergeWorker.MERGE,
                         new MergeWorker.Order(root.table(), root.version(), job),
                         2 * Uploader.timeoutMillis(job.bytes()));
-        CompletableFuture<Committer.Verdict> done =
-                call.thenApply(merged -> new Change.Replace(job.inputs(), merged.outputs()))
+        CompletableFuture<Committer.Verdict> done = call.thenApply(
+                        merged -> new Change.Replace(job.inputs(), merged.outputs()))
                 .thenCompose(alone ? duty.committer()::submitThriftily : duty.committer()::submit);
         running.add(new Running(job, worker, root.version(), call, done));
         done.thenRun(task::wake);

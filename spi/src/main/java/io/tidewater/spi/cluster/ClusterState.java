@@ -26,7 +26,8 @@ public record ClusterState(
     }
 
     public Optional<TablePlacement> findTableOfView(String name) {
-        return find(table -> table.views().stream().anyMatch(view -> view.name().equalsIgnoreCase(name)) || table.findPlainView(name).isPresent());
+        return find(table -> table.views().stream().anyMatch(view -> view.name().equalsIgnoreCase(name))
+                || table.findPlainView(name).isPresent());
     }
 
     public Optional<TablePlacement> findTableOfIndex(String name) {

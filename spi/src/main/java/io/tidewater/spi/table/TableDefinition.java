@@ -1,9 +1,9 @@
 package io.tidewater.spi.table;
 
-import java.util.Objects;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,9 @@ public record TableDefinition(
                 keyFieldId,
                 retentionMillis,
                 views,
-                indexes, List.of(), null);
+                indexes,
+                List.of(),
+                null);
     }
 
     /** The next revision, which null brings back. */
@@ -76,15 +78,31 @@ public record TableDefinition(
                 keyFieldId,
                 retentionMillis,
                 views,
-                indexes, plainViews, value);
+                indexes,
+                plainViews,
+                value);
     }
 
     public TableDefinition withPlainViews(List<PlainView> value) {
-        return new TableDefinition(id, name, revision + 1, partitionCount, schemas, timeFieldId, keyFieldId, retentionMillis, views, indexes, value, dropped);
+        return new TableDefinition(
+                id,
+                name,
+                revision + 1,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                value,
+                dropped);
     }
 
     public Optional<PlainView> findPlainView(String viewName) {
-        return plainViews.stream().filter(view -> view.name().equalsIgnoreCase(viewName)).findFirst();
+        return plainViews.stream()
+                .filter(view -> view.name().equalsIgnoreCase(viewName))
+                .findFirst();
     }
 
     public boolean isLive() {

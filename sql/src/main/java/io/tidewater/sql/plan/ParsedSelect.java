@@ -1,7 +1,5 @@
 package io.tidewater.sql.plan;
 
-import java.util.function.Function;
-import java.util.Optional;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
@@ -14,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -76,7 +76,8 @@ public final class ParsedSelect {
 
     /** The statement with a subquery for each name that {@code plainViews} knows. */
     public ParsedSelect expand(Function<List<String>, Optional<ParsedSelect>> plainViews) {
-        return references.values().stream().anyMatch(path -> plainViews.apply(path).isPresent())
+        return references.values().stream()
+                        .anyMatch(path -> plainViews.apply(path).isPresent())
                 ? new ParsedSelect(written, false, plainViews)
                 : this;
     }
@@ -191,10 +192,14 @@ public final class ParsedSelect {
             ParsedSelect view = views.apply(table.path()).orElse(null);
             if (view != null) {
                 if (++viewCount > MAX_TABLE_REFERENCES) {
-                    throw SqlErrors.invalid("Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, table.name());
+                    throw SqlErrors.invalid(
+                            "Views are named over %d times here, or %s reads itself",
+                            MAX_TABLE_REFERENCES, table.name());
                 }
                 // A view sees none of its reader's CTEs.
-                return new Relation.Derived(rename(Confinement.apply(view.written), Map.of()), table.alias().orNamed(table.name()));
+                return new Relation.Derived(
+                        rename(Confinement.apply(view.written), Map.of()),
+                        table.alias().orNamed(table.name()));
             }
             generated = "source_" + (references.size() + 1);
             references.put(generated, table.path());

@@ -1,11 +1,10 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.sql.Access;
-import io.tidewater.core.TidewaterException;
-import java.util.function.Supplier;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,10 @@ final class CatalogTables {
                         .toList();
             case VIEW ->
                 describe(views.compile(entry.table(), entry.view(), deadline).columns());
-            case PLAIN_VIEW -> describe(selects.get().describe(selects.get().parse(entry.plainView().sql(), 0, deadline), access, deadline).columns());
+            case PLAIN_VIEW ->
+                describe(selects.get()
+                        .describe(selects.get().parse(entry.plainView().sql(), 0, deadline), access, deadline)
+                        .columns());
             case INDEX -> List.of();
         };
     }
@@ -113,10 +116,10 @@ final class CatalogTables {
                 table.keyColumn().map(Column::name).orElse(null),
                 table.retentionMillis() == 0 ? null : table.retentionMillis(),
                 switch (entry.kind()) {
- case VIEW -> entry.view().sql();
- case PLAIN_VIEW -> entry.plainView().sql();
- case TABLE, INDEX -> indexedColumn(entry);
-});
+                    case VIEW -> entry.view().sql();
+                    case PLAIN_VIEW -> entry.plainView().sql();
+                    case TABLE, INDEX -> indexedColumn(entry);
+                });
     }
 
     private static List<@Nullable Object> droppedRow(TableDefinition table) {

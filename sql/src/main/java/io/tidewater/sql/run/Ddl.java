@@ -1,22 +1,21 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.sql.plan.Confinement;
-import io.tidewater.sql.plan.ParsedSelect;
-import io.tidewater.spi.table.PlainView;
-import java.util.Locale;
-import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.Audit;
 import io.tidewater.spi.stage.Cuts;
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.sql.plan.Confinement;
+import io.tidewater.sql.plan.ParsedSelect;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command;
@@ -27,6 +26,7 @@ import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -51,7 +51,14 @@ final class Ddl {
     private final Selects selects;
     private final long undropMillis;
 
-    Ddl(Cluster cluster, Supplier<Cuts> cuts, Names names, Parser parser, ViewCompiler views, Selects selects, Settings settings) {
+    Ddl(
+            Cluster cluster,
+            Supplier<Cuts> cuts,
+            Names names,
+            Parser parser,
+            ViewCompiler views,
+            Selects selects,
+            Settings settings) {
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
@@ -109,7 +116,8 @@ final class Ddl {
                     awaitPartitions(table, query);
                 }
             }
-            case Command.CreateView create when create.kind() == ObjectKind.PLAIN_VIEW -> createPlainView(create, query);
+            case Command.CreateView create
+            when create.kind() == ObjectKind.PLAIN_VIEW -> createPlainView(create, query);
             case Command.CreateView create -> createView(create, query);
             case Command.CreateIndex create -> {
                 TableDefinition table = table(create.table(), query);
@@ -151,9 +159,11 @@ final class Ddl {
         if (sources.isEmpty() || select.parameterCount() > 0) {
             throw SqlErrors.invalid("A view must read one of your tables, and cannot have parameters");
         }
-        TableDefinition table = find(sources.getFirst(), false, query).orElseThrow().table();
+        TableDefinition table =
+                find(sources.getFirst(), false, query).orElseThrow().table();
         if (isFree(create.name(), create.ifNotExists(), ObjectKind.PLAIN_VIEW)) {
-            for (ResultColumn column : selects.describe(select, query.access(), query.deadline()).columns()) {
+            for (ResultColumn column :
+                    selects.describe(select, query.access(), query.deadline()).columns()) {
                 if (Confinement.isClockWord(column.name())) {
                     throw SqlErrors.invalid("The name %s is reserved; give the column another with AS", column.name());
                 }
@@ -191,8 +201,7 @@ final class Ddl {
             replace(Definitions.dropPlainView(table, entry.plainView()), query);
         } else if (drop.kind() != ObjectKind.TABLE) {
             replace(Definitions.dropStage(table, entry.name()), query);
-        } else if (drop.restrict()
-                && Names.entries(table).count() > 1) {
+        } else if (drop.restrict() && Names.entries(table).count() > 1) {
             throw SqlErrors.invalid("%s has views or indexes; without RESTRICT they are dropped with it", table.name());
         } else if (drop.purge() || undropMillis == 0) {
             erase(table, query);

@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.table.PlainView;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -9,6 +8,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.Spelling;
@@ -146,10 +146,10 @@ final class Names {
 
     static Stream<Entry> entries(TableDefinition table) {
         return Stream.of(
-                Stream.of(new Entry(ObjectKind.TABLE, table.name(), table)),
-                table.views().stream().map(view -> new Entry(ObjectKind.VIEW, view.name(), table)),
-                table.plainViews().stream().map(view -> new Entry(ObjectKind.PLAIN_VIEW, view.name(), table)),
-                table.indexes().stream().map(index -> new Entry(ObjectKind.INDEX, index.name(), table)))
+                        Stream.of(new Entry(ObjectKind.TABLE, table.name(), table)),
+                        table.views().stream().map(view -> new Entry(ObjectKind.VIEW, view.name(), table)),
+                        table.plainViews().stream().map(view -> new Entry(ObjectKind.PLAIN_VIEW, view.name(), table)),
+                        table.indexes().stream().map(index -> new Entry(ObjectKind.INDEX, index.name(), table)))
                 .flatMap(entries -> entries);
     }
 }

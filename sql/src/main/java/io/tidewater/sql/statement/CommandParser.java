@@ -116,7 +116,8 @@ public final class CommandParser {
             boolean ifNotExists = tokens.accept("IF NOT EXISTS");
             String name = tableName(path());
             tokens.expect("AS");
-            return new Command.CreateView(materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, queryStart());
+            return new Command.CreateView(
+                    materialized ? ObjectKind.VIEW : ObjectKind.PLAIN_VIEW, name, ifNotExists, queryStart());
         }
         if (!tokens.accept("SEARCH INDEX")) {
             throw tokens.expected("TABLE, VIEW, MATERIALIZED VIEW or SEARCH INDEX");

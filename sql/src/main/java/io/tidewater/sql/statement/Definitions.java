@@ -1,10 +1,10 @@
 package io.tidewater.sql.statement;
 
-import io.tidewater.spi.table.PlainView;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.table.IndexDefinition;
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.Confinement;
@@ -100,7 +100,8 @@ public final class Definitions {
     }
 
     public static TableDefinition dropPlainView(TableDefinition table, PlainView view) {
-        return table.withPlainViews(table.plainViews().stream().filter(kept -> !kept.equals(view)).toList());
+        return table.withPlainViews(
+                table.plainViews().stream().filter(kept -> !kept.equals(view)).toList());
     }
 
     public static TableDefinition addIndex(TableDefinition table, Command.CreateIndex command, long id) {
@@ -230,7 +231,9 @@ public final class Definitions {
                 table.keyFieldId(),
                 retentionMillis,
                 table.views(),
-                table.indexes(), table.plainViews(), table.dropped());
+                table.indexes(),
+                table.plainViews(),
+                table.dropped());
     }
 
     private static TableDefinition withStages(
@@ -248,7 +251,9 @@ public final class Definitions {
                 table.keyFieldId(),
                 table.retentionMillis(),
                 views,
-                indexes, table.plainViews(), table.dropped());
+                indexes,
+                table.plainViews(),
+                table.dropped());
     }
 
     private static String objectName(String name) {

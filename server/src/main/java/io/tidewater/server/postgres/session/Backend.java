@@ -1,7 +1,5 @@
 package io.tidewater.server.postgres.session;
 
-import io.tidewater.spi.table.PlainView;
-import java.util.HashSet;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -23,7 +21,9 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.QueryResult;
 import io.tidewater.spi.sql.SqlService;
+import io.tidewater.spi.table.PlainView;
 import io.tidewater.spi.table.TableDefinition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -280,7 +280,11 @@ final class Backend {
     /** In lower case, at least the names that the statement reads: all that stand after its first FROM, and those behind plain views. */
     private Set<String> namesIn(String sql) {
         Set<String> names = new HashSet<>(namesWrittenIn(sql));
-        List<PlainView> views = services.cluster().state().liveTables().flatMap(table -> table.definition().plainViews().stream()).toList();
+        List<PlainView> views = services.cluster()
+                .state()
+                .liveTables()
+                .flatMap(table -> table.definition().plainViews().stream())
+                .toList();
         for (int known = 0; known < names.size(); ) {
             known = names.size();
             for (PlainView view : views) {
@@ -304,7 +308,8 @@ final class Backend {
     private List<TableDefinition> tablesWith(Set<String> names) {
         return readableTables().stream()
                 .filter(table -> names.contains(table.name().toLowerCase(Locale.ROOT))
-                        || table.plainViews().stream().anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
+                        || table.plainViews().stream()
+                                .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT)))
                         || table.views().stream()
                                 .anyMatch(view -> names.contains(view.name().toLowerCase(Locale.ROOT))))
                 .toList();
