@@ -1,5 +1,6 @@
 package io.tidewater.columns.parquet;
 
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.columns.vector.Extent;
 import io.tidewater.core.Floors;
 import io.tidewater.core.batch.ColumnVector;
@@ -49,12 +50,7 @@ public final class TableFiles implements ParquetFiles {
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
         List<HotBatch> batches = rows.batches();
-        BitSet fields = new BitSet();
-        for (HotBatch batch : batches) {
-            for (int index = 0; index < batch.batch().columnCount(); index++) {
-                fields.set(batch.batch().fieldId(index));
-            }
-        }
+        BitSet fields = fieldsOf(batches);
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
         List<Column> stored = SortingWriter.columnsOf(table, fields).stream()
@@ -94,7 +90,18 @@ public final class TableFiles implements ParquetFiles {
         }
     }
 
-    private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
+    private static BitSet fieldsOf(List<HotBatch> batches) {
+BitSet fields = new BitSet();
+for (HotBatch rows : batches) {
+    ColumnBatch batch = rows.batch();
+    for (int index = 0, count = batch.columnCount(); index < count; index++) {
+        fields.set(batch.fieldId(index));
+    }
+}
+return fields;
+}
+
+private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
         int index = rows.batch().indexOf(timeFieldId);
         if (index < 0 || rows.rowCount() == 0) {
             return false;

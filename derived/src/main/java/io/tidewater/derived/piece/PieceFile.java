@@ -1,5 +1,6 @@
 package io.tidewater.derived.piece;
 
+import io.tidewater.core.batch.Segments;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -69,7 +70,7 @@ public final class PieceFile implements Piece.Body {
             release.run();
         };
         try (FileChannel channel = FileChannel.open(file)) {
-            MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            MemorySegment bytes = Segments.plain(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena));
             PieceFile body = new PieceFile(bytes, file, known, free, onDamage);
             return new Piece(body.footer, body);
         } catch (IOException | RuntimeException e) {

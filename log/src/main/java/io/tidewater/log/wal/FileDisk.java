@@ -1,5 +1,6 @@
 package io.tidewater.log.wal;
 
+import io.tidewater.core.batch.Segments;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -145,8 +146,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private MappedFile map(Path path, FileChannel channel) throws IOException {
-        MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-        MappedFile file = new MappedFile(path, channel, bytes);
+        MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+MappedFile file = new MappedFile(path, channel, mapped);
         files.add(file);
         return file;
     }
@@ -177,13 +178,15 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final class MappedFile implements SegmentFile {
         private final Path path;
         private final FileChannel channel;
-        private final MemorySegment bytes;
+        private final MemorySegment mapped;
+private final MemorySegment bytes;
         private volatile boolean nameSynced;
 
-        MappedFile(Path path, FileChannel channel, MemorySegment bytes) {
+        MappedFile(Path path, FileChannel channel, MemorySegment mapped) {
             this.path = path;
             this.channel = channel;
-            this.bytes = bytes;
+            this.mapped = mapped;
+this.bytes = Segments.plain(mapped);
         }
 
         @Override
@@ -213,7 +216,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void unload() {
-            bytes.unload();
+            mapped.unload();
         }
 
         @Override
