@@ -81,12 +81,25 @@ public final class HotReader {
     public long[] provePositions(long tableId, LongSupplier clock) {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         long[] positions = new long[replicas.length()];
-        long askedMillis = clock.getAsLong();
-        for (int partition = 0; partition < positions.length; partition++) {
-            Replica replica = replicas.get(partition);
-            positions[partition] = replica == null ? -1 : replica.provenPosition(askedMillis, clock);
-        }
-        return positions;
+        @Nullable Lease[] leases = new Lease[positions.length];
+long askedMillis = clock.getAsLong();
+for (int partition = 0; partition < positions.length; partition++) {
+    Replica replica = replicas.get(partition);
+    Lease lease = replica == null ? null : replica.lease();
+    if (replica != null && lease != null) {
+        leases[partition] = lease;
+        positions[partition] = lease.isUnvouchedAt(askedMillis) ? replica.committedPosition() : IN_DOUBT;
+    }
+}
+// The figures are read before the leases are checked, so that a pause in between cannot make an old one pass.
+long nowMillis = clock.getAsLong();
+for (int partition = 0; partition < positions.length; partition++) {
+    Lease lease = leases[partition];
+    if (lease == null || !lease.holdsAt(nowMillis)) {
+        positions[partition] = -1;
+    }
+}
+return positions;
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#serves}. */

@@ -296,15 +296,9 @@ public final class Replica {
         return lease != null;
     }
 
-    /** The figure is read before the lease is checked, so that a pause in between cannot make an old one pass. */
-    long provenPosition(long askedMillis, LongSupplier clock) {
-        Lease held = lease;
-        if (held == null) {
-            return -1;
-        }
-        long position = held.isUnvouchedAt(askedMillis) ? committedPosition : HotReader.IN_DOUBT;
-        return held.holdsAt(clock.getAsLong()) ? position : -1;
-    }
+    @Nullable Lease lease() {
+return lease;
+}
 
     long sealableBytes() {
         return sealableBytes;
