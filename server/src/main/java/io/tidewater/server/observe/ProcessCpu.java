@@ -1,5 +1,7 @@
 package io.tidewater.server.observe;
 
+import io.tidewater.core.Deadline;
+import java.util.List;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -11,18 +13,26 @@ import java.time.Duration;
 final class ProcessCpu {
     private static final long NANOS_PER_TICK = 10_000_000;
 
+/** Finding the children reads a file for every process on the machine. */
+private static final long SEARCH_GAP_MILLIS = 10_000;
+
     /** Among the fields of {@code /proc/self/stat} that follow the name. The system time comes next. */
     private static final int CHILDRENS_USER_TIME = 13;
 
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    private long highestNanos;
+    private List<ProcessHandle> children = List.of();
+private Deadline nextSearch = Deadline.afterMillis(0);
+private long highestNanos;
 
-    /** A child that ends during the call is missed for once, which must not look like a restart. */
+    /** A new child counts late but in full. One that ends during the call is missed once, which must not look like a restart. */
     synchronized double seconds() {
-        long nanos = system.getProcessCpuTime()
+        if (nextSearch.hasPassed()) {
+nextSearch = Deadline.afterMillis(SEARCH_GAP_MILLIS);
+children = ProcessHandle.current().children().toList();
+}
+long nanos = system.getProcessCpuTime()
                 + endedChildrenNanos()
-                + ProcessHandle.current()
-                        .children()
+                + children.stream()
                         .flatMap(child -> child.info().totalCpuDuration().stream())
                         .mapToLong(Duration::toNanos)
                         .sum();
