@@ -1,5 +1,8 @@
 package io.tidewater.control.leader;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.Comparator;
 import io.tidewater.control.plan.Planner;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
@@ -31,6 +34,7 @@ final class Requests {
     private static final class Held {
         final ControlProtocol.Request request;
         final long arrivedAtMillis;
+final long turn;
         final CompletableFuture<Answer> answer = new CompletableFuture<>();
         String waitingFor = "the controller to commit";
         /** Decided in the change in flight. It is given out only if that commits, which proves the state current. */
@@ -39,7 +43,8 @@ final class Requests {
         /** The version that every running node must have before the request is done, or 0. */
         long versionToSpread;
 
-        Held(ControlProtocol.Request request, long arrivedAtMillis) {
+        Held(ControlProtocol.Request request, long arrivedAtMillis, long turn) {
+this.turn = turn;
             this.request = request;
             this.arrivedAtMillis = arrivedAtMillis;
         }
@@ -50,7 +55,12 @@ final class Requests {
     private final List<String> voters;
     private final Roster roster;
     private final List<Held> held = new ArrayList<>();
-    private @Nullable Stored stored;
+    
+/** By request ID, oldest first. A repeat keeps its turn, or newcomers could pass it for ever. */
+private final SequencedMap<Long, Long> turns = new LinkedHashMap<>();
+
+private long lastTurn;
+private @Nullable Stored stored;
     private long storeUpAtMillis;
 
     Requests(List<String> voters, Roster roster) {
@@ -62,8 +72,13 @@ final class Requests {
         if (held.size() >= MAX_HELD) {
             return CompletableFuture.completedFuture(Answer.waiting("the controller to work off other requests"));
         }
-        held.add(new Held(request, nowMillis));
-        return held.getLast().answer;
+        Held added = new Held(request, nowMillis, turns.computeIfAbsent(request.id(), _ -> ++lastTurn));
+if (turns.size() > MAX_HELD) {
+turns.pollFirstEntry();
+}
+held.add(added);
+held.sort(Comparator.comparingLong(one -> one.turn));
+return added.answer;
     }
 
     void editStored(long requestId, @Nullable Problem refusal) {

@@ -188,7 +188,12 @@ final class Simulation {
         }
     }
 
-    void run(long millis) {
+    /** Sends requests together, once, and does not wait. */
+void send(ControlProtocol.Request... requests) {
+controller.handle(leader -> Stream.of(requests).forEach(leader::request));
+}
+
+void run(long millis) {
         events.run(millis);
     }
 
