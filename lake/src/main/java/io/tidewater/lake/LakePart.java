@@ -101,7 +101,7 @@ public final class LakePart implements AutoCloseable {
                 .serve(
                         NodeCatalog.PINS,
                         (query, _, _) -> CompletableFuture.completedFuture(part.versions.report(query)));
-        part.versions.onVersion(tableId -> part.roles.withSealer(tableId, TableSealer::wake));
+        part.versions.onVersion(part.roles::onVersion);
         hotTier.onProgress(tableId -> part.roles.withSealer(tableId, TableSealer::onProgress));
         cluster.subscribe(state -> {
             part.roles.update(state);

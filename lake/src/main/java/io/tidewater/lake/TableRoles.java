@@ -68,6 +68,14 @@ final class TableRoles implements AutoCloseable {
         }
     }
 
+    void onVersion(long tableId) {
+        withSealer(tableId, TableSealer::wake);
+        Office office = offices.get(tableId);
+        if (office != null) {
+            office.upkeep().onVersion();
+        }
+    }
+
     /** What keeps this node's rows of a table from becoming durable, or empty. */
     String sealingError(long tableId) {
         Attendance table = tables.get(tableId);

@@ -1,8 +1,8 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.columns.vector.Extent;
 import io.tidewater.core.Floors;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -91,17 +91,17 @@ public final class TableFiles implements ParquetFiles {
     }
 
     private static BitSet fieldsOf(List<HotBatch> batches) {
-BitSet fields = new BitSet();
-for (HotBatch rows : batches) {
-    ColumnBatch batch = rows.batch();
-    for (int index = 0, count = batch.columnCount(); index < count; index++) {
-        fields.set(batch.fieldId(index));
+        BitSet fields = new BitSet();
+        for (HotBatch rows : batches) {
+            ColumnBatch batch = rows.batch();
+            for (int index = 0, count = batch.columnCount(); index < count; index++) {
+                fields.set(batch.fieldId(index));
+            }
+        }
+        return fields;
     }
-}
-return fields;
-}
 
-private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
+    private static boolean startsAfter(HotBatch rows, int timeFieldId, long micros) {
         int index = rows.batch().indexOf(timeFieldId);
         if (index < 0 || rows.rowCount() == 0) {
             return false;

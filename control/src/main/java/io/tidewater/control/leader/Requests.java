@@ -1,8 +1,5 @@
 package io.tidewater.control.leader;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.Comparator;
 import io.tidewater.control.plan.Planner;
 import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
@@ -13,7 +10,10 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class Requests {
     private static final class Held {
         final ControlProtocol.Request request;
         final long arrivedAtMillis;
-final long turn;
+        final long turn;
         final CompletableFuture<Answer> answer = new CompletableFuture<>();
         String waitingFor = "the controller to commit";
         /** Decided in the change in flight. It is given out only if that commits, which proves the state current. */
@@ -44,7 +44,7 @@ final long turn;
         long versionToSpread;
 
         Held(ControlProtocol.Request request, long arrivedAtMillis, long turn) {
-this.turn = turn;
+            this.turn = turn;
             this.request = request;
             this.arrivedAtMillis = arrivedAtMillis;
         }
@@ -55,12 +55,12 @@ this.turn = turn;
     private final List<String> voters;
     private final Roster roster;
     private final List<Held> held = new ArrayList<>();
-    
-/** By request ID, oldest first. A repeat keeps its turn, or newcomers could pass it for ever. */
-private final SequencedMap<Long, Long> turns = new LinkedHashMap<>();
 
-private long lastTurn;
-private @Nullable Stored stored;
+    /** By request ID, oldest first. A repeat keeps its turn, or newcomers could pass it for ever. */
+    private final SequencedMap<Long, Long> turns = new LinkedHashMap<>();
+
+    private long lastTurn;
+    private @Nullable Stored stored;
     private long storeUpAtMillis;
 
     Requests(List<String> voters, Roster roster) {
@@ -73,12 +73,12 @@ private @Nullable Stored stored;
             return CompletableFuture.completedFuture(Answer.waiting("the controller to work off other requests"));
         }
         Held added = new Held(request, nowMillis, turns.computeIfAbsent(request.id(), _ -> ++lastTurn));
-if (turns.size() > MAX_HELD) {
-turns.pollFirstEntry();
-}
-held.add(added);
-held.sort(Comparator.comparingLong(one -> one.turn));
-return added.answer;
+        if (turns.size() > MAX_HELD) {
+            turns.pollFirstEntry();
+        }
+        held.add(added);
+        held.sort(Comparator.comparingLong(one -> one.turn));
+        return added.answer;
     }
 
     void editStored(long requestId, @Nullable Problem refusal) {

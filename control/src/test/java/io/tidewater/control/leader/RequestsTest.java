@@ -3,8 +3,8 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
-import io.tidewater.control.state.Command;
 import io.tidewater.control.protocol.ControlProtocol;
+import io.tidewater.control.state.Command;
 import org.junit.jupiter.api.Test;
 
 class RequestsTest {

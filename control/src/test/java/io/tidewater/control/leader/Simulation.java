@@ -189,11 +189,11 @@ final class Simulation {
     }
 
     /** Sends requests together, once, and does not wait. */
-void send(ControlProtocol.Request... requests) {
-controller.handle(leader -> Stream.of(requests).forEach(leader::request));
-}
+    void send(ControlProtocol.Request... requests) {
+        controller.handle(leader -> Stream.of(requests).forEach(leader::request));
+    }
 
-void run(long millis) {
+    void run(long millis) {
         events.run(millis);
     }
 

@@ -1,9 +1,9 @@
 package io.tidewater.derived.piece;
 
-import io.tidewater.core.batch.Segments;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.Segments;
 import io.tidewater.core.wire.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;

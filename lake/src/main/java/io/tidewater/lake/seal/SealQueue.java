@@ -27,8 +27,8 @@ public final class SealQueue {
     /** With this share of the hot tier's budget in use, rows are sealed early. */
     static final double PRESSURE = 0.3;
 
-    /** How often a table without new rows is asked for records that have none. */
-    private static final long PROBE_MILLIS = 1_000;
+    /** How soon a table without new rows is asked for records that have none. */
+    static final long PROBE_MILLIS = 1_000;
 
     private static final long RETRY_MILLIS = 100;
     private static final long NEVER = Long.MAX_VALUE;
@@ -119,6 +119,14 @@ public final class SealQueue {
         long periodMillis = settings.tricklePeriodMillis();
         trickleDue = nowMillis >= ripeAtMillis + Math.floorMod(-(ripeAtMillis + phaseMillis), periodMillis);
         return trickleDue;
+    }
+
+    /** How long until a pause or the gap between seals ends, if that is sooner than the limit. */
+    public long millisToWait(long nowMillis, long limitMillis) {
+        long dueMillis = urgent && pausedUntilMillis <= nowMillis
+                ? lastTakeMillis + settings.sealGapMillis()
+                : pausedUntilMillis;
+        return dueMillis > nowMillis ? Math.min(limitMillis, dueMillis - nowMillis) : limitMillis;
     }
 
     /** By partition, where the next seal starts. The log hears of durable ends later than this queue does. */

@@ -35,9 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives a {@link SealQueue} for one table in one incarnation, and tells the log what has become durable. */
 public final class TableSealer implements AutoCloseable {
-    private static final long BUSY_TICK_MILLIS = 20;
+    private static final long PRESSED_TICK_MILLIS = 20;
+    private static final long BUSY_TICK_MILLIS = 100;
     private static final long RESTING_TICK_MILLIS = 250;
-    private static final long IDLE_TICK_MILLIS = 500;
     private static final long PROPOSAL_TIMEOUT_MILLIS = 10_000;
     /** By then a new leader has taken over its partition, and can seal the rows that it found there. */
     private static final long TAKEOVER_MILLIS = 1_500;
@@ -123,7 +123,7 @@ public final class TableSealer implements AutoCloseable {
         TablePlacement latest = state.tables().get(tableId);
         KnownVersion known = services.catalog().newest(tableId);
         if (latest == null || known == null || state.incarnation() != incarnation) {
-            return IDLE_TICK_MILLIS;
+            return Task.SLEEP;
         }
         catchUp(latest, known.root());
         if (Threads.nowMillis() >= hurryAtMillis) {
@@ -143,23 +143,25 @@ public final class TableSealer implements AutoCloseable {
         // During an outage the backlog waits in the log, so that it drains in large files afterward.
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
-        if (queue.shouldTake(load, Threads.nowMillis()) && !blocked && take(marks(load, known.root()))) {
+        boolean asksLog = queue.shouldTake(load, Threads.nowMillis()) && !blocked;
+        if (asksLog && take(marks(load, known.root()))) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
             // Another leader, or a commit whose answer was lost, may have done what failed here.
             uploading.succeeded();
             committing.succeeded();
-            return IDLE_TICK_MILLIS;
+            return asksLog && hurryAtMillis == Long.MAX_VALUE ? Task.SLEEP : SealQueue.PROBE_MILLIS / 2;
         }
         // A backlog that has stopped growing waits only for its time, or for progress to wake this task.
         boolean resting = queue.isEmpty() && load.tableBytes() == seenBytes && load.pressure() < SealQueue.PRESSURE;
         seenBytes = load.tableBytes();
         if (resting) {
-            return RESTING_TICK_MILLIS;
+            return queue.millisToWait(Threads.nowMillis(), RESTING_TICK_MILLIS);
         }
         idle.set(false);
-        return BUSY_TICK_MILLIS;
+        boolean pressed = load.pressure() >= SealQueue.PRESSURE / 4;
+        return queue.millisToWait(Threads.nowMillis(), pressed ? PRESSED_TICK_MILLIS : BUSY_TICK_MILLIS);
     }
 
     @SuppressWarnings("ReferenceEquality") // Cluster states share the parts that have not changed.
@@ -206,7 +208,7 @@ public final class TableSealer implements AutoCloseable {
         return new SealQueue.Load(tableBytes, nodeBytes, pressure);
     }
 
-    /** An idle table's log knows the durable ends, and is spared a mark for each partition every second. */
+    /** An idle table's log knows the durable ends, and is spared a mark for each partition. */
     private Map<Integer, LogMark> marks(SealQueue.Load load, Root root) {
         return load.tableBytes() == 0 && queue.isEmpty() ? Map.of() : queue.marks(root);
     }

@@ -19,7 +19,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Keeps a table's chain of state files short, and its long-lived snapshots fresh. */
 final class Checkpointer implements AutoCloseable {
-    private static final long ROUND_MILLIS = 1_000;
+    private static final long ROUND_GAP_MILLIS = 200;
+    private static final int CHECKS_PER_RETENTION = 64;
     private static final int MAX_DELTAS = 64;
     private static final long MAX_DELTA_BYTES = 16 << 20;
     private static final long MAX_FOLDED_HEAP_BYTES = 24 << 20;
@@ -30,7 +31,11 @@ final class Checkpointer implements AutoCloseable {
 
     Checkpointer(CommitterTerm duty) {
         this.duty = duty;
-        this.task = duty.task("Writing checkpoints", duty.pinned(this::round));
+        this.task = duty.task("Writing checkpoints", duty.pinned(this::round)).atMostEvery(ROUND_GAP_MILLIS);
+        task.wake();
+    }
+
+    void onVersion() {
         task.wake();
     }
 
@@ -44,7 +49,7 @@ final class Checkpointer implements AutoCloseable {
                 root, System.currentTimeMillis(), duty.settings().snapshotRetentionMillis())) {
             duty.committer().commit(new Change.RotateSnapshots());
         }
-        return ROUND_MILLIS;
+        return Math.max(1_000, duty.settings().snapshotRetentionMillis() / CHECKS_PER_RETENTION);
     }
 
     /** A recovery reads the whole chain, so what follows the checkpoint may be neither long nor large. */

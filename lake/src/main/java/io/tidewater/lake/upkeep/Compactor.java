@@ -33,7 +33,11 @@ import java.util.stream.Stream;
 /** Hands one table's merges to the query nodes and commits their results, and applies retention. */
 final class Compactor implements AutoCloseable {
     private static final long ROUND_MILLIS = 250;
-    private static final long IDLE_ROUND_MILLIS = 1_000;
+    private static final long MAX_IDLE_ROUND_MILLIS = 60_000;
+
+    /** What falls due with time alone may be this share of the table's quiet time, or of its retention, late. */
+    private static final int LATENESS_DIVISOR = 16;
+
     private static final int JOBS_PER_LANE = 2;
     private static final long FAILED_WORKER_MILLIS = 1_000;
 
@@ -57,6 +61,8 @@ final class Compactor implements AutoCloseable {
     // Owned by the task.
     private final OutdatedFiles outdated = new OutdatedFiles();
     private final List<Running> running = new ArrayList<>();
+    private long seenVersion;
+    private long changedMillis;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
     /** By manifest, the files that are not settled. */
@@ -69,10 +75,15 @@ final class Compactor implements AutoCloseable {
         this.merging = duty.node().background().trouble("Merging files", duty.tableId());
         Task.Step round = duty.pinned(this::round);
         this.task = duty.task("Applying retention and planning merges", () -> {
-            // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
-            reap();
-            return round.run();
-        });
+                    // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
+                    reap();
+                    return round.run();
+                })
+                .atMostEvery(ROUND_MILLIS);
+        task.wake();
+    }
+
+    void onVersion() {
         task.wake();
     }
 
@@ -154,9 +165,18 @@ final class Compactor implements AutoCloseable {
             }
         }
         oldestBasis = running.stream().mapToLong(Running::basis).min().orElse(Long.MAX_VALUE);
-        boolean active = !running.isEmpty()
-                || System.currentTimeMillis() - root.snapshot().timestampMillis() < 5 * IDLE_ROUND_MILLIS;
-        return active ? ROUND_MILLIS : IDLE_ROUND_MILLIS;
+        if (root.version() != seenVersion) {
+            seenVersion = root.version();
+            changedMillis = Threads.nowMillis();
+        }
+        return jobs.isEmpty() && running.isEmpty() && !outdated.isSearching() ? idleMillis(root) : ROUND_MILLIS;
+    }
+
+    private long idleMillis(Root root) {
+        long quietMillis = Threads.nowMillis() - changedMillis;
+        long retentionMillis = root.table().retentionMillis();
+        long scaleMillis = retentionMillis > 0 ? Math.min(quietMillis, retentionMillis) : quietMillis;
+        return Math.clamp(scaleMillis / LATENESS_DIVISOR, ROUND_MILLIS, MAX_IDLE_ROUND_MILLIS);
     }
 
     private Stream<FileEntry> unsettledFiles(KnownVersion version) {

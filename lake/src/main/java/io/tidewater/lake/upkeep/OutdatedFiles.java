@@ -27,11 +27,19 @@ final class OutdatedFiles {
     /** The manifests that are known to list none. */
     private final Set<String> clean = new HashSet<>();
 
+    private boolean searching;
+
+    /** Whether the last round found nothing only because it stopped early. */
+    boolean isSearching() {
+        return searching;
+    }
+
     /** The next few, which stay the same until they are replaced. It may block on the store. */
     List<FileEntry> next(KnownVersion version) {
         List<Column> uuids = version.root().table().schema().columns().stream()
                 .filter(column -> column.type().equals(ColumnType.UUID))
                 .toList();
+        searching = false;
         if (uuids.isEmpty()) {
             return List.of();
         }
@@ -51,6 +59,7 @@ final class OutdatedFiles {
             }
             clean.add(ref.key());
         }
+        searching = clean.size() < manifests.size();
         return List.of();
     }
 }

@@ -17,6 +17,11 @@ public final class Upkeep implements AutoCloseable {
         this.sweeper = new Sweeper(duty, garbage, compactor::oldestBasis);
     }
 
+    public void onVersion() {
+        compactor.onVersion();
+        checkpointer.onVersion();
+    }
+
     public long compactionDebtBytes() {
         return compactor.debtBytes();
     }

@@ -64,6 +64,15 @@ class SealQueueTest {
     }
 
     @Test
+    void aHurriedSealIsDueWhenTheGapEnds() {
+        take(0, 1, 0);
+        assertThat(queue.millisToWait(200, 100)).isEqualTo(100);
+        queue.hurry();
+        assertThat(queue.millisToWait(200, 100)).isEqualTo(50);
+        assertThat(queue.millisToWait(0, 100)).isEqualTo(100);
+    }
+
+    @Test
     void aBacklogDrainsAFewSealsAtATime() {
         for (int seal = 0; seal < SealQueue.MAX_IN_FLIGHT; seal++) {
             assertThat(queue.shouldTake(HUGE_BACKLOG, 0)).isTrue();

@@ -27,6 +27,7 @@ public final class FakeLeader implements SealSource, HotTier {
 
     public FakeLeader(FakeLog log) {
         this.log = log;
+        log.onRecord(this::progress);
     }
 
     public void progress() {

@@ -16,12 +16,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated logs of one table. Every record is replicated at once, and each partition has one producer. */
 public final class FakeLog {
     private record Entry(PartitionState delta, @Nullable HotBatch batch) {}
 
+    private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final List<List<Entry>> partitions = new ArrayList<>();
     private final PartitionState[] states;
     private final List<Row> rows = new ArrayList<>();
@@ -35,10 +37,16 @@ public final class FakeLog {
         }
     }
 
+    /** The listener hears of each record without rows. */
+    void onRecord(Runnable listener) {
+        listeners.add(listener);
+    }
+
     public synchronized void startEpoch(int partition) {
         long last = states[partition].to().position();
         long[] ends = last == Position.NONE ? new long[0] : new long[] {last};
         add(partition, Position.of(Position.epoch(last) + 1, 0), ends, List.of(), null);
+        listeners.forEach(Runnable::run);
     }
 
     /** Adds a record that moves no position. */
@@ -46,6 +54,7 @@ public final class FakeLog {
         ProducerState old = producer(partition);
         ProducerState fenced = new ProducerState(old.producer(), old.generation() + 1, old.nextSequence(), new long[0]);
         add(partition, states[partition].to().position(), new long[0], List.of(fenced), null);
+        listeners.forEach(Runnable::run);
     }
 
     /** Writes one row for each time, with its position as its key. */

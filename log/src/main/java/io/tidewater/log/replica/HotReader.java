@@ -82,24 +82,24 @@ public final class HotReader {
         AtomicReferenceArray<@Nullable Replica> replicas = tables.getOrDefault(tableId, NO_TABLE);
         long[] positions = new long[replicas.length()];
         @Nullable Lease[] leases = new Lease[positions.length];
-long askedMillis = clock.getAsLong();
-for (int partition = 0; partition < positions.length; partition++) {
-    Replica replica = replicas.get(partition);
-    Lease lease = replica == null ? null : replica.lease();
-    if (replica != null && lease != null) {
-        leases[partition] = lease;
-        positions[partition] = lease.isUnvouchedAt(askedMillis) ? replica.committedPosition() : IN_DOUBT;
-    }
-}
-// The figures are read before the leases are checked, so that a pause in between cannot make an old one pass.
-long nowMillis = clock.getAsLong();
-for (int partition = 0; partition < positions.length; partition++) {
-    Lease lease = leases[partition];
-    if (lease == null || !lease.holdsAt(nowMillis)) {
-        positions[partition] = -1;
-    }
-}
-return positions;
+        long askedMillis = clock.getAsLong();
+        for (int partition = 0; partition < positions.length; partition++) {
+            Replica replica = replicas.get(partition);
+            Lease lease = replica == null ? null : replica.lease();
+            if (replica != null && lease != null) {
+                leases[partition] = lease;
+                positions[partition] = lease.isUnvouchedAt(askedMillis) ? replica.committedPosition() : IN_DOUBT;
+            }
+        }
+        // The figures are read before the leases are checked, so that a pause in between cannot make an old one pass.
+        long nowMillis = clock.getAsLong();
+        for (int partition = 0; partition < positions.length; partition++) {
+            Lease lease = leases[partition];
+            if (lease == null || !lease.holdsAt(nowMillis)) {
+                positions[partition] = -1;
+            }
+        }
+        return positions;
     }
 
     /** See {@link io.tidewater.spi.log.PartitionLogs#serves}. */

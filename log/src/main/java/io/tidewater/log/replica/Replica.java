@@ -8,7 +8,6 @@ import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -296,9 +295,10 @@ public final class Replica {
         return lease != null;
     }
 
-    @Nullable Lease lease() {
-return lease;
-}
+    @Nullable
+    Lease lease() {
+        return lease;
+    }
 
     long sealableBytes() {
         return sealableBytes;

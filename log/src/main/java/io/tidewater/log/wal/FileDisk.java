@@ -1,11 +1,11 @@
 package io.tidewater.log.wal;
 
-import io.tidewater.core.batch.Segments;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.batch.Segments;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -147,7 +147,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private MappedFile map(Path path, FileChannel channel) throws IOException {
         MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
-MappedFile file = new MappedFile(path, channel, mapped);
+        MappedFile file = new MappedFile(path, channel, mapped);
         files.add(file);
         return file;
     }
@@ -179,14 +179,14 @@ MappedFile file = new MappedFile(path, channel, mapped);
         private final Path path;
         private final FileChannel channel;
         private final MemorySegment mapped;
-private final MemorySegment bytes;
+        private final MemorySegment bytes;
         private volatile boolean nameSynced;
 
         MappedFile(Path path, FileChannel channel, MemorySegment mapped) {
             this.path = path;
             this.channel = channel;
             this.mapped = mapped;
-this.bytes = Segments.plain(mapped);
+            this.bytes = Segments.plain(mapped);
         }
 
         @Override

@@ -80,9 +80,16 @@ public final class Task implements AutoCloseable {
             alarm.cancel(false);
         }
         long number = ++alarmNumber;
-        alarm = wanted && !running && !closed
-                ? background.after(dueNanos - System.nanoTime(), threads, () -> run(number))
-                : null;
+        alarm = null;
+        if (!wanted || running || closed) {
+            return;
+        }
+        long delayNanos = dueNanos - System.nanoTime();
+        if (delayNanos > 0) {
+            alarm = background.after(delayNanos, threads, () -> run(number));
+        } else {
+            threads.execute(() -> run(number));
+        }
     }
 
     private void run(long number) {
