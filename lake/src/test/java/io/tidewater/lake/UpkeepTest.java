@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class UpkeepTest {
     private static final String[] HARD_COLLECTION = {
-        "gc.grace", "0ms", "gc.sweep_interval", "50ms", "catalog.snapshot_retention", "0ms"
+        "gc.grace", "0ms", "gc.sweep_interval", "50ms", "catalog.snapshot_retention", "0ms", "seal.interval", "1s"
     };
 
     @TempDir

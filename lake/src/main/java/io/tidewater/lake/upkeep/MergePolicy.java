@@ -44,8 +44,7 @@ public final class MergePolicy {
     private static final long QUIET_MILLIS = 3_000;
     private static final long QUIET_ROWS_PER_MILLI = 50;
 
-    /** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
-    private static final long PAUSE_MILLIS = 30_000;
+    private static final long MAX_PAUSE_MILLIS = 30_000;
 
     /**
      * @param day of every output, unless {@code splitByDay}
@@ -64,11 +63,16 @@ public final class MergePolicy {
     private record Activity(long sourceVersion, long sinceMillis) {}
 
     private final LakeSettings settings;
+
+/** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
+private final long pauseMillis;
+
     private Map<Integer, Activity> activity = Map.of();
     private boolean trickling;
 
     public MergePolicy(LakeSettings settings) {
         this.settings = settings;
+this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
     }
 
     /** The gaps between a trickle's seals are no quiet: tidying in each would double the table's requests. */
@@ -136,7 +140,7 @@ public final class MergePolicy {
             if (lone.day() == FileEntry.UNSPLIT) {
                 Job job = job(root, List.of(lone));
                 boolean gainsDay = job.splitByDay() || job.day() != FileEntry.UNSPLIT;
-                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= PAUSE_MILLIS)) {
+                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= pauseMillis)) {
                     jobs.add(job);
                 }
             }
@@ -163,7 +167,7 @@ public final class MergePolicy {
     /** How many of these files, from the smallest on, are due to be merged. */
     private int dueCount(List<FileEntry> ascending, int fanIn, long quietMillis) {
         // A backfill is when the nodes are busiest, and few queries open its days.
-        boolean deferred = fanIn == OLD_DAY_FAN_IN && quietMillis < PAUSE_MILLIS && ascending.size() < fanIn;
+        boolean deferred = fanIn == OLD_DAY_FAN_IN && quietMillis < pauseMillis && ascending.size() < fanIn;
         int due = 0;
         long bytes = 0;
         long totalRows = 0;
