@@ -15,7 +15,10 @@ class RequestsTest {
         cluster.settle();
         // Tables cannot be created until the dead node's lease on the dropped one has run out.
         cluster.kill("n4");
-        cluster.send(new ControlProtocol.Request(1, new Command.DropTable(1, cluster.state().tables().get(1L).definition().revision())));
+        cluster.send(new ControlProtocol.Request(
+                1,
+                new Command.DropTable(
+                        1, cluster.state().tables().get(1L).definition().revision())));
         cluster.runUntil("it is dropped", 5_000, () -> cluster.state().tables().isEmpty());
         var early = new ControlProtocol.Request(2, new Command.CreateTable(Tables.table(2, "same", 1)));
         var late = new ControlProtocol.Request(3, new Command.CreateTable(Tables.table(3, "same", 1)));

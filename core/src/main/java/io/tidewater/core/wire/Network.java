@@ -79,7 +79,7 @@ public final class Network implements AutoCloseable {
                 : new MultiThreadIoEventLoopGroup(threads, factory, handlers);
     }
 
-    /** Under thousands of messages a second from many connections, its threads take them a millisecond's worth at a time. */
+    /** Under thousands of messages a second from many connections, its threads take those of a millisecond or two at a time. */
     public static Network paced(String name, int threads) {
         return new Network(name, threads, null, true);
     }

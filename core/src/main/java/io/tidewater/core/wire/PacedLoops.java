@@ -10,8 +10,6 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Event loops that each obey a {@link Pacer}. */
 final class PacedLoops extends MultiThreadIoEventLoopGroup {
-    /** With fewer, a high rate comes from callers who wait for each answer or from streams, and resting slows both. */
-    private static final int MIN_CONNECTIONS = 32;
 
     PacedLoops(int threads, ThreadFactory factory, IoHandlerFactory handlers) {
         super(threads, factory, handlers);
@@ -24,8 +22,8 @@ final class PacedLoops extends MultiThreadIoEventLoopGroup {
 
             @Override
             protected int runIo() {
-                long restNanos = pacer.restNanos(System.nanoTime());
-                if (restNanos > 0 && getNumOfRegisteredChannels() >= MIN_CONNECTIONS && !hasTasks()) {
+                long restNanos = pacer.restNanos(System.nanoTime(), getNumOfRegisteredChannels());
+                if (restNanos > 0 && !hasTasks()) {
                     LockSupport.parkNanos(restNanos);
                 }
                 long startNanos = System.nanoTime();

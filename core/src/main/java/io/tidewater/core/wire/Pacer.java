@@ -5,8 +5,14 @@ package io.tidewater.core.wire;
  * message, so under thousands of them a second it is cheaper to take several at a time. It reads no clock.
  */
 final class Pacer {
-    /** Also the most that a message waits. */
+    /** Also the most that a message waits, unless the loop is crowded. */
     static final long PERIOD_NANOS = 1_000_000;
+
+    /** With fewer, a high rate comes from callers who wait for each answer or from streams, and resting slows both. */
+    static final int MIN_CONNECTIONS = 32;
+
+    /** So many are mostly producers of small batches, which then wait longer than two periods for the log's round anyway. */
+    static final int CROWD_CONNECTIONS = 768;
 
     private static final long WINDOW_NANOS = 20 * PERIOD_NANOS;
 
@@ -23,8 +29,12 @@ final class Pacer {
     }
 
     /** The time that the loop spent working counts, so one that is saturated never rests. */
-    long restNanos(long nowNanos) {
-        return busy ? Math.max(0, polledNanos + PERIOD_NANOS - nowNanos) : 0;
+    long restNanos(long nowNanos, int connections) {
+        if (!busy || connections < MIN_CONNECTIONS) {
+            return 0;
+        }
+        long periodNanos = connections < CROWD_CONNECTIONS ? PERIOD_NANOS : 2 * PERIOD_NANOS;
+        return Math.max(0, polledNanos + periodNanos - nowNanos);
     }
 
     /** A poll that began at this time found so many sockets ready. */

@@ -12,21 +12,30 @@ class PacerTest {
     @Test
     void aLightlyLoadedLoopNeverRests() {
         poll(100, PERIOD_NANOS / 2, 1);
-        assertThat(pacer.restNanos(nowNanos)).isZero();
+        assertThat(pacer.restNanos(nowNanos, Pacer.MIN_CONNECTIONS)).isZero();
     }
 
     @Test
     void aBusyLoopRestsForWhatItsWorkLeftOfThePeriod() {
         poll(500, PERIOD_NANOS / 10, 1);
-        assertThat(pacer.restNanos(nowNanos + PERIOD_NANOS / 4)).isEqualTo(3 * PERIOD_NANOS / 4);
-        assertThat(pacer.restNanos(nowNanos + 2 * PERIOD_NANOS)).isZero();
+        assertThat(pacer.restNanos(nowNanos + PERIOD_NANOS / 4, Pacer.MIN_CONNECTIONS))
+                .isEqualTo(3 * PERIOD_NANOS / 4);
+        assertThat(pacer.restNanos(nowNanos + 2 * PERIOD_NANOS, Pacer.MIN_CONNECTIONS))
+                .isZero();
+    }
+
+    @Test
+    void aBusyLoopRestsLongerForACrowdAndNotAtAllForAFew() {
+        poll(500, PERIOD_NANOS / 10, 1);
+        assertThat(pacer.restNanos(nowNanos, Pacer.CROWD_CONNECTIONS)).isEqualTo(2 * PERIOD_NANOS);
+        assertThat(pacer.restNanos(nowNanos, Pacer.MIN_CONNECTIONS - 1)).isZero();
     }
 
     @Test
     void restingEndsWhenItGathersTooLittle() {
         poll(500, PERIOD_NANOS / 10, 1);
         poll(50, PERIOD_NANOS, 1);
-        assertThat(pacer.restNanos(nowNanos)).isZero();
+        assertThat(pacer.restNanos(nowNanos, Pacer.MIN_CONNECTIONS)).isZero();
     }
 
     private void poll(int times, long gapNanos, int readySockets) {

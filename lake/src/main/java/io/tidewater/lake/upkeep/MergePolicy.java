@@ -64,15 +64,15 @@ public final class MergePolicy {
 
     private final LakeSettings settings;
 
-/** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
-private final long pauseMillis;
+    /** Longer than the usual time between seals, so a stream that is quiet for this long has paused. */
+    private final long pauseMillis;
 
     private Map<Integer, Activity> activity = Map.of();
     private boolean trickling;
 
     public MergePolicy(LakeSettings settings) {
         this.settings = settings;
-this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
+        this.pauseMillis = Math.clamp(2 * settings.sealIntervalMillis(), QUIET_MILLIS, MAX_PAUSE_MILLIS);
     }
 
     /** The gaps between a trickle's seals are no quiet: tidying in each would double the table's requests. */

@@ -98,15 +98,15 @@ class MergePolicyTest {
     }
 
     @Test
-void aLoneFreshFileGainsItsDayOnceTwoSealsHaveFailedToCome() {
-List<FileEntry> lone = List.of(new FileEntry(Tables.file(0, 0, 10, 0, 1), FileEntry.UNSPLIT, 1, 1));
-MergePolicy policy = new MergePolicy(Tables.settings("seal.interval", "2s"));
-assertThat(policy.plan(root, lone, 3, 0, 0)).isEmpty();
-assertThat(policy.plan(root, lone, 3, 0, 3_999)).isEmpty();
-assertThat(policy.plan(root, lone, 3, 0, 4_000)).hasSize(1);
-}
+    void aLoneFreshFileGainsItsDayOnceTwoSealsHaveFailedToCome() {
+        List<FileEntry> lone = List.of(new FileEntry(Tables.file(0, 0, 10, 0, 1), FileEntry.UNSPLIT, 1, 1));
+        MergePolicy policy = new MergePolicy(Tables.settings("seal.interval", "2s"));
+        assertThat(policy.plan(root, lone, 3, 0, 0)).isEmpty();
+        assertThat(policy.plan(root, lone, 3, 0, 3_999)).isEmpty();
+        assertThat(policy.plan(root, lone, 3, 0, 4_000)).hasSize(1);
+    }
 
-@Test
+    @Test
     void aLargeFileIsNotRewrittenForATinyOne() {
         List<FileEntry> files = List.of(
                 new FileEntry(Tables.file(0, 2, 5_000_000, 0, 1), 0, 1, 1),
