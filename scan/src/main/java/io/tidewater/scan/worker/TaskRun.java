@@ -1,5 +1,6 @@
 package io.tidewater.scan.worker;
 
+import java.util.concurrent.atomic.LongAdder;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
@@ -64,7 +65,7 @@ final class TaskRun {
             KeptRollups rollups,
             long maxRollupRows,
             Semaphore pinning,
-            Semaphore fetching) {}
+            Semaphore fetching, LongAdder rowsRead) {}
 
     private final Tools tools;
     private final Task task;
@@ -146,6 +147,7 @@ final class TaskRun {
                 hotRows + copied.rows(),
                 microsSince(startNanos));
         Tier cold = task.files().isEmpty() ? Tier.NONE : readCold();
+        tools.rowsRead().add(hot.rows() + cold.rows());
         exchange.send(new ScanProtocol.End(task.hot().minus(missing), hot, cold, indexMicros));
     }
 
