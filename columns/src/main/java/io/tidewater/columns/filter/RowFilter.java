@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowFilter {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int STEP_ROWS = 2048;
+    /** Loading one row by itself costs about as much as this many in a run. */
+    private static final int SPARSE_ROWS = 64;
+
     private static final int FEW_GROUPS = 1024;
 
     /** A set of positions. */
@@ -167,12 +170,47 @@ public final class RowFilter {
             bytes += hot.get(end - 1).batch().sizeBytes();
             if (rows >= STEP_ROWS || bytes >= BATCH_BYTES || end == hot.size()) {
                 check.run();
-                List<HotBatch> step = hot.subList(start, end);
-                add(rows, (fieldId, into) -> into.addAll(fieldId, step), null);
+                addStep(hot.subList(start, end), rows);
                 start = end;
                 rows = 0;
                 bytes = 0;
             }
+        }
+    }
+
+    /** A lookup wants a row or two of thousands, so its other columns are loaded for those alone. */
+    private void addStep(List<HotBatch> step, int rowCount) {
+        Columns.Loader<RuntimeException> whole = (fieldId, into) -> into.addAll(fieldId, step);
+        int count = rowCount;
+        if (!conditions.isEmpty() && conditions.getFirst().hashes().length > 0) {
+            selectAll(rowCount);
+            Condition named = conditions.getFirst();
+            count = named.narrow(Columns.of(whole, values).load(named.column()), selected, rowCount);
+        }
+        if (count > rowCount / SPARSE_ROWS) {
+            add(rowCount, whole, null);
+            return;
+        }
+        List<HotBatch> found = new ArrayList<>(count);
+        for (int index = 0, at = 0, before = 0; index < count; index++) {
+            while (selected[index] >= before + step.get(at).rowCount()) {
+                before += step.get(at++).rowCount();
+            }
+            HotBatch rows = step.get(at);
+            int row = rows.fromRow() + selected[index] - before;
+            found.add(new HotBatch(rows.partition(), rows.firstPosition(), rows.batch(), row, row + 1));
+        }
+        if (count > 0) {
+            add(count, (fieldId, into) -> into.addAll(fieldId, found), null);
+        }
+    }
+
+    private void selectAll(int rowCount) {
+        if (selected.length < rowCount) {
+            selected = new int[rowCount];
+        }
+        for (int row = 0; row < rowCount; row++) {
+            selected[row] = row;
         }
     }
 
@@ -232,12 +270,7 @@ public final class RowFilter {
 
     /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
     public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
-        if (selected.length < rowCount) {
-            selected = new int[rowCount];
-        }
-        for (int row = 0; row < rowCount; row++) {
-            selected[row] = row;
-        }
+        selectAll(rowCount);
         Columns<E> source = Columns.of(rows, values);
         int count = narrow(source, selected, rowCount);
         if (count > 0 && removal != null) {

@@ -1,6 +1,5 @@
 package io.tidewater.scan.worker;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.filter.Top;
@@ -33,6 +32,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ final class TaskRun {
             KeptRollups rollups,
             long maxRollupRows,
             Semaphore pinning,
-            Semaphore fetching, LongAdder rowsRead) {}
+            Semaphore fetching,
+            LongAdder rowsRead) {}
 
     private final Tools tools;
     private final Task task;

@@ -86,7 +86,9 @@ public final class Worker implements AutoCloseable {
                 rollups,
                 maxRollupRows,
                 new Semaphore(Math.max(2, node.cores())),
-                new Semaphore(MAX_FETCHING_TASKS), node.metrics().counter("scan_rows_total", "Rows in the batches and pages that scans have read on this node"));
+                new Semaphore(MAX_FETCHING_TASKS),
+                node.metrics()
+                        .counter("scan_rows_total", "Rows in the batches and pages that scans have read on this node"));
         node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
