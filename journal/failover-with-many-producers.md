@@ -55,3 +55,36 @@ for replicas and this one were not measured apart from other changes.
 With 240 producers on three separate nodes, a return once stalled writes for 6.0 s after a pause and 1.5 s after a kill, while
 a follower that was far behind could still get leaderships. With that ruled out and all the changes above, the worst of ten returns
 stalled them for 0.41 s.
+
+## The port took one connection in a turn
+
+The first change in the table above never worked. That came out when every step of a failover was time-stamped, with full `halyard` on
+one 32-core machine: milliseconds after the fault, in one run each.
+
+| For 3,355 producers | Kill | Pause |
+|---|---|---|
+| The client has the new route | 219 | 1,132 |
+| The new leaders serve | 585 | 1,474 |
+| 99% have connected | 470 | 1,800 |
+| The nodes have greeted half, and all | 1,052 and **2,114** | 1,889 and **3,038** |
+| The last first acknowledgment | 2,120 | 3,140 |
+
+The greetings came at a steady thousand a second on each node, and a busy network thread is paced to a thousand turns a second. On epoll,
+Netty goes on accepting only while it guesses that more is waiting, and that guess was no every time. `AcceptTest` counted 1 of 100 waiting
+connections in the first turn, and counts 100 with the guess turned off. **The stall has not been measured again since.** The table suggests about 0.7 s for a kill and
+1.9 s for a pause, if the nodes can greet that fast.
+
+Before that trace I blamed the client. A tenth of the load on four shared cores had shown its thread taking a second to move 300 producers, but
+that thread had a fifth of a core, and 300 connections are too few to show the port's limit. Three changes came from that and from reading the code:
+
+| Change | Effect by itself |
+|---|---|
+| Producers wait for the router while their leader is unreachable, and their failures carry no stack trace | Failed calls fell from 4,543 to 1,959 at a kill, and from 15,795 to 4,208 at a kill of the controller's leader |
+| Writes that wait for a recovery do not count in the write window | Not measured. Three batches of `bulk` fill a one-core node's smallest window, and then held up all its partitions |
+| Records that a quorum already has get a smaller window of their own | In a simulated slow line, a write that needed a follower which was catching up timed out after 700 ms, and now takes under 200 |
+
+Together they did nothing for the longest stall: 2.1 s at either kill both before and after, and 3.1 and 3.3 s at a pause. The last two are my explanation of the 4.2 s while a cluster grows,
+whose stalls were on partitions that kept their leader. That was not run again, and nor was the loss of a zone.
+
+Sending a moved producer's first batch over a connection that its process shares would hide the storm, but only for producers in one process. It was not built, since
+`halyard`'s stand for separate devices.

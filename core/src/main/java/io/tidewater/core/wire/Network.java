@@ -123,7 +123,10 @@ public final class Network implements AutoCloseable {
                 .option(ChannelOption.SO_BACKLOG, 16_384)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
+                        // On epoll, Netty's guess of whether more is waiting is no after every accept.
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_AT_ONCE))
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(initializer(setUp))
                 .bind(address)
