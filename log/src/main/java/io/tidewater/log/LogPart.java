@@ -4,7 +4,6 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
-import io.tidewater.log.protocol.Envelope;
 import io.tidewater.log.protocol.Limits;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.wal.FileDisk;
@@ -170,8 +169,8 @@ public final class LogPart implements AutoCloseable {
         thread.submit(look, () -> reached.complete(false), 0);
     }
 
-    private CompletableFuture<Empty> receive(Envelope envelope, String from) {
-        thread.runNow(() -> node.onMessage(from, envelope));
+    private CompletableFuture<Empty> receive(HeardVersion.Stamped message, String from) {
+        thread.runNow(() -> node.onMessage(from, world.heard.open(message)));
         return HANDLED;
     }
 

@@ -5,7 +5,6 @@ import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
 import io.tidewater.log.protocol.Envelope;
-import io.tidewater.log.protocol.EnvelopeCodec;
 import io.tidewater.log.protocol.Message;
 import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.spi.cluster.Cluster;
@@ -27,12 +26,14 @@ import org.slf4j.LoggerFactory;
 /** The real clock, sockets, controller and catalog. */
 final class NodeSurroundings implements Surroundings {
     /** Pings have a connection apart from the rows, so that a busy stream does not look like silence. */
-    static final Method<Envelope, Empty> PING = method(200, "log ping", Method.Lane.PING);
+    static final Method<HeardVersion.Stamped, Empty> PING = method(200, "log ping", Method.Lane.PING);
 
-    static final Method<Envelope, Empty> STREAM = method(201, "log stream", Method.Lane.LOG);
+    static final Method<HeardVersion.Stamped, Empty> STREAM = method(201, "log stream", Method.Lane.LOG);
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeSurroundings.class);
     private static final long CATALOG_TIMEOUT_MILLIS = 10_000;
+
+    final HeardVersion heard;
 
     private final long startNanos = System.nanoTime();
     private final Peers peers;
@@ -52,6 +53,7 @@ final class NodeSurroundings implements Surroundings {
             Executor logThread) {
         this.peers = peers;
         this.cluster = cluster;
+        this.heard = new HeardVersion(cluster::state);
         this.durableTables = durableTables;
         this.storeKnownDown = storeKnownDown;
         this.logThread = logThread;
@@ -78,7 +80,7 @@ final class NodeSurroundings implements Surroundings {
                 || message instanceof Message.SessionEnded
                 || message instanceof Message.Inquiry
                 || message instanceof Message.Vouched;
-        peers.send(nodeId, aboutLease ? PING : STREAM, envelope);
+        peers.send(nodeId, aboutLease ? PING : STREAM, heard.stamp(envelope));
     }
 
     @Override
@@ -141,7 +143,7 @@ final class NodeSurroundings implements Surroundings {
         }
     }
 
-    private static Method<Envelope, Empty> method(int id, String name, Method.Lane lane) {
-        return new Method<>(id, name, lane, new EnvelopeCodec(), Codec.of(Empty.class));
+    private static Method<HeardVersion.Stamped, Empty> method(int id, String name, Method.Lane lane) {
+        return new Method<>(id, name, lane, HeardVersion.Stamped.CODEC, Codec.of(Empty.class));
     }
 }

@@ -16,7 +16,6 @@ import io.tidewater.core.protocol.WriteRequest;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
-import io.tidewater.log.protocol.Surroundings;
 import io.tidewater.log.replica.HotReader;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.Original;
@@ -43,11 +42,11 @@ final class QueuedLogs implements PartitionLogs {
     private final String nodeId;
     private final LogThread thread;
     private final LogNode node;
-    private final Surroundings world;
+    private final NodeSurroundings world;
     private final long maxQueuedBytes;
     private final LongAdder refusals;
 
-    QueuedLogs(NodeContext context, LogThread thread, LogNode node, Surroundings world) {
+    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeSurroundings world) {
         this.nodeId = context.nodeId();
         this.thread = thread;
         this.node = node;
@@ -129,7 +128,8 @@ final class QueuedLogs implements PartitionLogs {
 
     @Override
     public CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId) {
-        return proof(answer -> node.proveFor(tableId, leaderId, answer), new long[0]);
+        return proof(answer -> node.proveFor(tableId, leaderId, answer), new long[0])
+                .thenApply(positions -> world.heard.isKnownHere() ? positions : new long[0]);
     }
 
     @Override

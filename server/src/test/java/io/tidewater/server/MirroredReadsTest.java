@@ -109,6 +109,11 @@ class MirroredReadsTest {
         compareUntilMirrored(
                 n -> Query.of("SELECT id FROM %s WHERE k = $1 AND ts >= $2".formatted(table), n, start), write);
 
+        client.query("DROP TABLE " + table);
+        assertThatThrownBy(() -> client.query(read.apply(1))).hasMessageContaining("no table");
+        client.query("UNDROP TABLE " + table);
+        compareUntilMirrored(
+                n -> Query.of("SELECT id FROM %s WHERE k = $1 AND ts >= $2".formatted(table), n, start), write);
         client.query("ALTER TABLE %s RENAME TO moved".formatted(table));
         assertThatThrownBy(() -> client.query(read.apply(1))).hasMessageContaining("no table");
     }

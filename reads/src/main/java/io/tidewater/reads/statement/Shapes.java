@@ -54,7 +54,7 @@ public final class Shapes {
         if (shape == null) {
             return null;
         }
-        TablePlacement now = cluster.state().tables().get(shape.table().id());
+        TablePlacement now = cluster.state().findLiveTable(shape.table().id()).orElse(null);
         if (now != null && now.definition().revision() == shape.table().revision()) {
             return shape;
         }
