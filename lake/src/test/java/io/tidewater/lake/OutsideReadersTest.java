@@ -6,17 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Loans;
 import io.tidewater.lake.format.MetadataJson;
+import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.OutsideReader;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Table;
@@ -54,6 +59,30 @@ class OutsideReadersTest {
             assertThat(cluster.outside.rows(lent.newScan().useRef(MetadataJson.STABLE_TAG)))
                     .hasSize(3);
         }
+    }
+
+    @Test
+    void aRestoredImageIsReadWhereItNowLies() {
+        FaultyStore elsewhere = new FaultyStore() {
+            @Override
+            public String locationOf(String key) {
+                return "s3://another-bucket/restored/" + key;
+            }
+        };
+        Settings settings = new Settings(Map.of());
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            IntStream.range(0, 3).forEach(row -> cluster.writeDurably(0, row));
+            TableImages images = new TableImages(cluster.store, settings);
+            TableImages.Image image = images.borrow(Tables.ID);
+            images.keysOf(image).forEach(key -> elsewhere.put(key, cluster.store.bytes(key), deadline()));
+            new TableImages(elsewhere, settings).install(image);
+        }
+        OutsideReader reader = new OutsideReader(elsewhere);
+        assertThat(reader.locations(reader.current().newScan()))
+                .allMatch(file -> file.startsWith("s3://another-bucket/restored/"));
+        assertThat(reader.rows(reader.current().newScan())).hasSize(3);
+        assertThat(reader.rows(reader.current().newScan().useRef(MetadataJson.STABLE_TAG)))
+                .hasSize(3);
     }
 
     @Test

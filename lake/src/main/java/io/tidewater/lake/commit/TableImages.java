@@ -61,9 +61,15 @@ public final class TableImages {
         ObjectStore objects = store.objects();
         Pointer old = image.pointer();
         String location = objects.locationOf(Keys.metadata(image.tableId(), old.commit()));
-        if (!location.equals(old.metadataLocation())) {
-            relocate(store.root(image.tableId(), old.commit(), soon()));
-        }
+        // The image lacks the files of the long-lived snapshots.
+        Root root = store.root(image.tableId(), old.commit(), soon()).keepingNoEarlierSnapshot();
+        // Iceberg names files by their whole location, so other engines would go on reading the old bucket.
+        put(
+                location.equals(old.metadataLocation())
+                        ? root
+                        : root.withManifests(root.manifests().stream()
+                                .map(ref -> relocate(root, ref))
+                                .toList()));
         objects.put(
                 Keys.pointer(image.tableId()),
                 Pointer.to(old.commit(), old.incarnation(), old.term(), location)
@@ -71,11 +77,8 @@ public final class TableImages {
                 soon());
     }
 
-    /** Iceberg names files by their whole location, so other engines would go on reading the old bucket. */
-    private void relocate(Root old) {
+    private void put(Root root) {
         ObjectStore objects = store.objects();
-        Root root = old.withManifests(
-                old.manifests().stream().map(ref -> relocate(old, ref)).toList());
         long tableId = root.table().id();
         CommitId commit = root.snapshot().commit();
         objects.put(Keys.root(tableId, commit), root.toBytes(), soon());

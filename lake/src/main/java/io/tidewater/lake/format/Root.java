@@ -107,6 +107,20 @@ public record Root(
                 table, snapshot, boundary, recordNumbers, others, stateFiles, floors, condemnedBelow, kept, landmarks);
     }
 
+    public Root keepingNoEarlierSnapshot() {
+        return new Root(
+                table,
+                snapshot,
+                boundary,
+                recordNumbers,
+                manifests,
+                stateFiles,
+                floors,
+                condemnedBelow,
+                List.of(snapshot),
+                landmarks);
+    }
+
     /** Every object that this version needs, other than data files. */
     public Set<String> metadataKeys() {
         Set<String> keys = HashSet.newHashSet(manifests.size() + stateFiles.size() + landmarks.size() + 3);
