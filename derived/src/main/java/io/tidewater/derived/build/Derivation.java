@@ -299,8 +299,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /** The log keeps rows, and pieces wait for those before them, until this node hears that they are saved. */
-    private long refresh() {
-        load();
+    private long refresh() { reloadManifest();
         long[] durable = parts.catalog().knownBoundary(id.tableId());
         boolean isAllSaved = durable == null
                 || PositionRanges.between(state.manifest().boundary(), durable).isEmpty();
@@ -335,9 +334,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     public void reloadManifest() {
-        try {
-            load();
-        } catch (TidewaterException e) {
+        try { learn(manifests.askCommitter()); } catch (TidewaterException e) {
             // An older manifest is as true as the newest, and only saves less work.
             loading.wake();
         }
