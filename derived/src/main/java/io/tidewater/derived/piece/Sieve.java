@@ -76,7 +76,9 @@ public final class Sieve {
                 filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
     }
 
-    /** Whether every value that a column has within the bounds is wanted, and none is null. */
+    public boolean keepsAll(Bounds bounds) { return others.isEmpty() && spans.stream().allMatch(span -> span.keepsAll(bounds)); }
+
+/** Whether every value that a column has within the bounds is wanted, and none is null. */
     boolean keepsAllOf(int fieldId, Bounds bounds) {
         for (Span span : spans) {
             if (span.fieldId == fieldId && !span.keepsAll(bounds)) {

@@ -1,5 +1,14 @@
 package io.tidewater.derived.view;
 
+import io.tidewater.derived.piece.PieceScan;
+import io.tidewater.derived.piece.Picker;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.io.Closeable;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.columns.vector.Values;
@@ -15,13 +24,29 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges a node's partial rows by just the keys that a query needs. They leave with all the view's partial columns, of which
- * the others are null.
+ * the others are null. A piece never changes, so its totals are kept with it if they are few.
  */
 final class Totals implements Finder, Reduction {
     /** Few enough to stay in a core's cache. */
     private static final int BATCH_ROWS = 16_384;
 
-    private final List<Column> selected;
+    private static final int MAX_KEPT_ROWS = 256;
+private static final int MAX_KEPT_OF_PIECE = 4;
+
+/** Empty where the totals were too many. The least recently used come first. */
+private static final class Kept implements Closeable {
+private final SequencedMap<Rollup, Optional<ColumnBatch>> summaries = new LinkedHashMap<>(8, 1, true);
+
+synchronized Optional<ColumnBatch> of(Rollup totals, Supplier<Optional<ColumnBatch>> compute) {
+Optional<ColumnBatch> summary = summaries.computeIfAbsent(totals, _ -> compute.get());
+if (summaries.size() > MAX_KEPT_OF_PIECE) { summaries.pollFirstEntry(); }
+return summary; }
+
+@Override public void close() {}
+}
+
+private final Rollup totals;
+private final List<Column> selected;
     private final List<Column> shown;
     private final @Nullable SortedRollup rollup;
     private final Reduction out = new Reduction.None();
@@ -29,7 +54,7 @@ final class Totals implements Finder, Reduction {
     /** @param totals the selected rows have its keys and then its measures */
     Totals(Rollup totals, List<Column> shown) {
         this.selected = totals.columnsRead();
-        this.shown = shown;
+        this.shown = shown; this.totals = totals;
         boolean canMerge = totals.keys().stream()
                         .allMatch(key -> Values.isIntegral(key.column().type()))
                 && totals.measures().stream()
@@ -44,6 +69,27 @@ final class Totals implements Finder, Reduction {
     }
 
     @Override
+public @Nullable ColumnBatch summaryOf(Piece piece, Picker picker) {
+SortedRollup merge = rollup;
+return merge == null || !picker.sieve.keepsAll(piece.bounds()) ? null
+: piece.attachment(Kept.class, _ -> new Kept()).of(totals, () -> summarize(piece, picker, merge)).orElse(null);
+}
+
+private Optional<ColumnBatch> summarize(Piece piece, Picker picker, SortedRollup merge) {
+PieceScan scan = new PieceScan(piece, 0, null, picker, Finder.ALL);
+BatchBuilder rows = new BatchBuilder(selected);
+List<ColumnBatch> merged = new ArrayList<>();
+for (boolean more = true; more; ) {
+more = scan.addNextBlockTo(rows);
+if (rows.rowCount() >= BATCH_ROWS || (!more && rows.rowCount() > 0)) {
+List<ColumnBatch> all = Stream.concat(merged.stream(), Stream.of(rows.build())).toList();
+merged.clear();
+if (!merge.run(selected, all, merged::add) || merged.getFirst().rowCount() > MAX_KEPT_ROWS) { return Optional.empty(); }
+} }
+return merged.stream().findFirst();
+}
+
+@Override
     public Reduction reduction() {
         return this;
     }
