@@ -109,7 +109,9 @@ class ViewsAndSearchTest {
                 "SELECT peak, sum(n) FROM %s v GROUP BY peak ORDER BY peak", false);
         isTotalled.forEach((query, expected) -> {
             // The second time, pieces have kept their totals.
-for (int time = 0; time < 2; time++) { assertSame(query.formatted(view), query.formatted("(" + definition + ")")); }
+            for (int time = 0; time < 2; time++) {
+                assertSame(query.formatted(view), query.formatted("(" + definition + ")"));
+            }
             assertThat(rows("EXPLAIN " + query.formatted(view)).contains("totalled on each node"))
                     .as(query)
                     .isEqualTo(expected);

@@ -299,7 +299,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     /** The log keeps rows, and pieces wait for those before them, until this node hears that they are saved. */
-    private long refresh() { reloadManifest();
+    private long refresh() {
+        reloadManifest();
         long[] durable = parts.catalog().knownBoundary(id.tableId());
         boolean isAllSaved = durable == null
                 || PositionRanges.between(state.manifest().boundary(), durable).isEmpty();
@@ -334,7 +335,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     }
 
     public void reloadManifest() {
-        try { learn(manifests.askCommitter()); } catch (TidewaterException e) {
+        try {
+            learn(manifests.askCommitter());
+        } catch (TidewaterException e) {
             // An older manifest is as true as the newest, and only saves less work.
             loading.wake();
         }

@@ -2,6 +2,7 @@ package io.tidewater.derived.piece;
 
 import io.tidewater.core.batch.ColumnBatch;
 import org.jspecify.annotations.Nullable;
+
 /** What a kind of piece does for one read on one node. One thread at a time uses it. */
 public interface Finder {
     /** Wants every row. */
@@ -11,9 +12,11 @@ public interface Finder {
     Candidates find(Piece piece);
 
     /** A few rows that may be selected in the place of all that the picker would take from a whole piece, or null. */
-default @Nullable ColumnBatch summaryOf(Piece piece, Picker picker) { return null; }
+    default @Nullable ColumnBatch summaryOf(Piece piece, Picker picker) {
+        return null;
+    }
 
-/** False if nothing within the bounds could still change the answer. */
+    /** False if nothing within the bounds could still change the answer. */
     default boolean mayWant(Bounds bounds) {
         return true;
     }

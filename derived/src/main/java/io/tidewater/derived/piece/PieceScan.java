@@ -33,11 +33,15 @@ public final class PieceScan {
     /** Adds the wanted rows, if any, of the next block that may have some. It returns false if there is no such block. */
     public boolean addNextBlockTo(BatchBuilder out) {
         List<Piece.Block> blocks = piece.blocks();
-ColumnBatch summary = nextBlock == 0 && only == null && !blocks.isEmpty() ? finder.summaryOf(piece, picker) : null;
-if (summary != null) {
-for (int column = 0; column < out.columnCount(); column++) { out.column(column).addRows(summary.column(column), 0, summary.rowCount()); }
-nextBlock = blocks.size();
-return true; }
+        ColumnBatch summary =
+                nextBlock == 0 && only == null && !blocks.isEmpty() ? finder.summaryOf(piece, picker) : null;
+        if (summary != null) {
+            for (int column = 0; column < out.columnCount(); column++) {
+                out.column(column).addRows(summary.column(column), 0, summary.rowCount());
+            }
+            nextBlock = blocks.size();
+            return true;
+        }
         while (true) {
             nextBlock = piece.blockBounds().next(nextBlock, picker.sieve);
             if (nextBlock == blocks.size()) {

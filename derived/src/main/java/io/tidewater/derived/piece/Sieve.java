@@ -76,9 +76,11 @@ public final class Sieve {
                 filter.fieldId(), Math.max(low, anyOf[0]), Math.min(high, anyOf[anyOf.length - 1]), anyOf, false);
     }
 
-    public boolean keepsAll(Bounds bounds) { return others.isEmpty() && spans.stream().allMatch(span -> span.keepsAll(bounds)); }
+    public boolean keepsAll(Bounds bounds) {
+        return others.isEmpty() && spans.stream().allMatch(span -> span.keepsAll(bounds));
+    }
 
-/** Whether every value that a column has within the bounds is wanted, and none is null. */
+    /** Whether every value that a column has within the bounds is wanted, and none is null. */
     boolean keepsAllOf(int fieldId, Bounds bounds) {
         for (Span span : spans) {
             if (span.fieldId == fieldId && !span.keepsAll(bounds)) {

@@ -74,24 +74,28 @@ public final class Manifests implements AutoCloseable {
     }
 
     /** The committer's manifest. The store's is read by the committer itself, and when that does not answer. */
-public Manifest load() {
-if (!committer().equals(self)) {
-try { return askCommitter(); } catch (TidewaterException _) {
-// It has just started, or is about to be replaced.
-} }
-Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
-return store.isKnownDown() ? knownBy(self, deadline) : log.learn(ManifestLog.News.of(read(deadline).manifest));
-}
+    public Manifest load() {
+        if (!committer().equals(self)) {
+            try {
+                return askCommitter();
+            } catch (TidewaterException _) {
+                // It has just started, or is about to be replaced.
+            }
+        }
+        Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
+        return store.isKnownDown() ? knownBy(self, deadline) : log.learn(ManifestLog.News.of(read(deadline).manifest));
+    }
 
-/** It never waits for the store. */
-public Manifest askCommitter() {
-String committer = committer();
-if (!Owners.of(cluster.state(), Set.of(), self).running().contains(committer)) {
-throw new TidewaterException(ErrorCode.UNAVAILABLE, "The table's committer is down"); }
-return knownBy(committer, Deadline.afterMillis(LOAD_MILLIS));
-}
+    /** It never waits for the store. */
+    public Manifest askCommitter() {
+        String committer = committer();
+        if (!Owners.of(cluster.state(), Set.of(), self).running().contains(committer)) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The table's committer is down");
+        }
+        return knownBy(committer, Deadline.afterMillis(LOAD_MILLIS));
+    }
 
-public Manifest knownBy(String node, Deadline deadline) {
+    public Manifest knownBy(String node, Deadline deadline) {
         return ask(node, KNOWN, new Question(id, log.version()), deadline.atMostMillis(LOAD_MILLIS));
     }
 

@@ -1,14 +1,5 @@
 package io.tidewater.derived.view;
 
-import io.tidewater.derived.piece.PieceScan;
-import io.tidewater.derived.piece.Picker;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.io.Closeable;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.columns.vector.Values;
@@ -17,9 +8,18 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.derived.piece.Candidates;
 import io.tidewater.derived.piece.Finder;
+import io.tidewater.derived.piece.Picker;
 import io.tidewater.derived.piece.Piece;
+import io.tidewater.derived.piece.PieceScan;
 import io.tidewater.derived.piece.Reduction;
+import java.io.Closeable;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,22 +31,26 @@ final class Totals implements Finder, Reduction {
     private static final int BATCH_ROWS = 16_384;
 
     private static final int MAX_KEPT_ROWS = 256;
-private static final int MAX_KEPT_OF_PIECE = 4;
+    private static final int MAX_KEPT_OF_PIECE = 4;
 
-/** Empty where the totals were too many. The least recently used come first. */
-private static final class Kept implements Closeable {
-private final SequencedMap<Rollup, Optional<ColumnBatch>> summaries = new LinkedHashMap<>(8, 1, true);
+    /** Empty where the totals were too many. The least recently used come first. */
+    private static final class Kept implements Closeable {
+        private final SequencedMap<Rollup, Optional<ColumnBatch>> summaries = new LinkedHashMap<>(8, 1, true);
 
-synchronized Optional<ColumnBatch> of(Rollup totals, Supplier<Optional<ColumnBatch>> compute) {
-Optional<ColumnBatch> summary = summaries.computeIfAbsent(totals, _ -> compute.get());
-if (summaries.size() > MAX_KEPT_OF_PIECE) { summaries.pollFirstEntry(); }
-return summary; }
+        synchronized Optional<ColumnBatch> of(Rollup totals, Supplier<Optional<ColumnBatch>> compute) {
+            Optional<ColumnBatch> summary = summaries.computeIfAbsent(totals, _ -> compute.get());
+            if (summaries.size() > MAX_KEPT_OF_PIECE) {
+                summaries.pollFirstEntry();
+            }
+            return summary;
+        }
 
-@Override public void close() {}
-}
+        @Override
+        public void close() {}
+    }
 
-private final Rollup totals;
-private final List<Column> selected;
+    private final Rollup totals;
+    private final List<Column> selected;
     private final List<Column> shown;
     private final @Nullable SortedRollup rollup;
     private final Reduction out = new Reduction.None();
@@ -54,7 +58,8 @@ private final List<Column> selected;
     /** @param totals the selected rows have its keys and then its measures */
     Totals(Rollup totals, List<Column> shown) {
         this.selected = totals.columnsRead();
-        this.shown = shown; this.totals = totals;
+        this.shown = shown;
+        this.totals = totals;
         boolean canMerge = totals.keys().stream()
                         .allMatch(key -> Values.isIntegral(key.column().type()))
                 && totals.measures().stream()
@@ -69,27 +74,34 @@ private final List<Column> selected;
     }
 
     @Override
-public @Nullable ColumnBatch summaryOf(Piece piece, Picker picker) {
-SortedRollup merge = rollup;
-return merge == null || !picker.sieve.keepsAll(piece.bounds()) ? null
-: piece.attachment(Kept.class, _ -> new Kept()).of(totals, () -> summarize(piece, picker, merge)).orElse(null);
-}
+    public @Nullable ColumnBatch summaryOf(Piece piece, Picker picker) {
+        SortedRollup merge = rollup;
+        return merge == null || !picker.sieve.keepsAll(piece.bounds())
+                ? null
+                : piece.attachment(Kept.class, _ -> new Kept())
+                        .of(totals, () -> summarize(piece, picker, merge))
+                        .orElse(null);
+    }
 
-private Optional<ColumnBatch> summarize(Piece piece, Picker picker, SortedRollup merge) {
-PieceScan scan = new PieceScan(piece, 0, null, picker, Finder.ALL);
-BatchBuilder rows = new BatchBuilder(selected);
-List<ColumnBatch> merged = new ArrayList<>();
-for (boolean more = true; more; ) {
-more = scan.addNextBlockTo(rows);
-if (rows.rowCount() >= BATCH_ROWS || (!more && rows.rowCount() > 0)) {
-List<ColumnBatch> all = Stream.concat(merged.stream(), Stream.of(rows.build())).toList();
-merged.clear();
-if (!merge.run(selected, all, merged::add) || merged.getFirst().rowCount() > MAX_KEPT_ROWS) { return Optional.empty(); }
-} }
-return merged.stream().findFirst();
-}
+    private Optional<ColumnBatch> summarize(Piece piece, Picker picker, SortedRollup merge) {
+        PieceScan scan = new PieceScan(piece, 0, null, picker, Finder.ALL);
+        BatchBuilder rows = new BatchBuilder(selected);
+        List<ColumnBatch> merged = new ArrayList<>();
+        for (boolean more = true; more; ) {
+            more = scan.addNextBlockTo(rows);
+            if (rows.rowCount() >= BATCH_ROWS || (!more && rows.rowCount() > 0)) {
+                List<ColumnBatch> all =
+                        Stream.concat(merged.stream(), Stream.of(rows.build())).toList();
+                merged.clear();
+                if (!merge.run(selected, all, merged::add) || merged.getFirst().rowCount() > MAX_KEPT_ROWS) {
+                    return Optional.empty();
+                }
+            }
+        }
+        return merged.stream().findFirst();
+    }
 
-@Override
+    @Override
     public Reduction reduction() {
         return this;
     }
