@@ -93,7 +93,7 @@ public final class CheckOptions {
             description = "all (the default), none, or some of kill, kill-all, restart, pause, cut, one-way-cut,"
                     + " minority-cut, clock-jump, empty-disk, old-disk, corrupt-disk, lose-all-disks, paused-survivors,"
                     + " stopped-survivors, disk-from-before-restore,"
-                    + " all-disks-from-before-restore, second-cluster, kill-engine, drain, replace and store.")
+                    + " all-disks-from-before-restore, second-cluster, stutter, kill-engine, drain, replace and store.")
     List<String> faults = new ArrayList<>(List.of("all"));
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")

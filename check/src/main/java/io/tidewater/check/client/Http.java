@@ -2,6 +2,9 @@ package io.tidewater.check.client;
 
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 
+import java.time.Duration;
+import java.io.IOException;
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -76,6 +79,20 @@ public final class Http implements Sql, AutoCloseable {
         return send(process, request(process, path), patienceMillis);
     }
 
+    /** Empty unless the process answers with a page. */
+    public Optional<String> page(String process, String path) {
+        HttpRequest request = request(process, path).timeout(Duration.ofMillis(TIMEOUT_MILLIS)).build();
+        try {
+            HttpResponse<String> response = clients.getFirst().send(request, HttpResponse.BodyHandlers.ofString());
+            return Optional.of(response.body()).filter(_ -> response.statusCode() == 200);
+        } catch (IOException _) {
+            return Optional.empty();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException();
+        }
+    }
+
     public Reply put(String process, String path, String body, long patienceMillis) {
         return send(process, request(process, path).PUT(BodyPublishers.ofString(body)), patienceMillis);
     }
@@ -96,7 +113,7 @@ public final class Http implements Sql, AutoCloseable {
 
     @Override
     public Answer ask(String node, Question question) {
-        Map<String, Object> arguments = Map.of(
+        Map<String, Object> arguments = new HashMap<>(Map.of(
                 "sql",
                 question.sql(),
                 "params",
@@ -108,7 +125,13 @@ public final class Http implements Sql, AutoCloseable {
                 "after",
                 Stream.ofNullable(question.after()).toList(),
                 "at",
-                Stream.ofNullable(question.at()).toList());
+                Stream.ofNullable(question.at()).toList()));
+        if (question.since() != null) {
+            arguments.put("since", List.of(question.since()));
+        }
+        if (question.follow() != null) {
+            arguments.put("follow", question.follow().text());
+        }
         Reply reply = post(node, "/v1/sql", arguments, TIMEOUT_MILLIS);
         JsonNode body = reply.body();
         Set<Integer> behind = body.path("behind")

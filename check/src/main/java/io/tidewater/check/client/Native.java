@@ -1,5 +1,6 @@
 package io.tidewater.check.client;
 
+import io.tidewater.core.Level;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
@@ -49,6 +50,8 @@ public final class Native implements Sql, AutoCloseable {
         Query query = Query.of(question.sql(), question.parameters().toArray());
         query = question.after() == null ? query : query.after(Token.parse(question.after()));
         query = question.at() == null ? query : query.at(Token.parse(question.at()));
+        query = question.since() == null ? query : query.since(Token.parse(question.since()));
+        query = question.follow() == null ? query : query.follow(Level.valueOf(question.follow().name()));
         long startMicros = history.nowMicros();
         try (QueryResult result = client.query(question.staleOk() ? query.staleOk() : query)) {
             ArrayNode rows = JsonNodeFactory.instance.arrayNode();

@@ -57,6 +57,7 @@ public final class Postgres implements Sql, AutoCloseable {
         Done<ArrayNode> rows = run(node, connection -> {
             set(connection, "after", question.after());
             set(connection, "at", question.at());
+            set(connection, "since", question.since());
             return question.parameters().isEmpty()
                     ? select(connection, question.sql())
                     : selectPrepared(connection, question);

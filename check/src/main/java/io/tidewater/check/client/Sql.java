@@ -1,5 +1,7 @@
 package io.tidewater.check.client;
 
+import io.tidewater.core.Token;
+import io.tidewater.check.history.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
@@ -14,13 +16,21 @@ public interface Sql {
     /**
      * @param parameters the values of $1, $2 and so on, each of which comes once and in order
      * @param staleOk has no effect on an interface that lacks it
+     * @param follow not for PostgreSQL
      */
     record Question(
             String sql,
             List<Object> parameters,
             @Nullable String after,
             @Nullable String at,
-            boolean staleOk) {
+            boolean staleOk,
+            @Nullable String since,
+            @Nullable Level follow) {
+        public Question(
+                String sql, List<Object> parameters, @Nullable String after, @Nullable String at, boolean staleOk) {
+            this(sql, parameters, after, at, staleOk, null, null);
+        }
+
         public Question(String sql, @Nullable String after, @Nullable String at, boolean staleOk) {
             this(sql, List.of(), after, at, staleOk);
         }
@@ -37,6 +47,11 @@ public interface Sql {
     record Answer(Call call, JsonNode rows, String cut, Set<Integer> behind) {
         static Answer failed(Call call) {
             return new Answer(call, JsonNodeFactory.instance.arrayNode(), "", Set.of());
+        }
+
+        /** Those of its cut, if it came with one. */
+        public long @Nullable [] positions() {
+            return cut.isEmpty() ? null : Token.parse(cut).cuts().getFirst().positions();
         }
     }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out single faults, and undoes all that are in force. Each is recorded before it takes effect. */
 public final class Injector {
+    private static final int STUTTERS = 20;
     private static final int ENGINE_KILLS = 3;
     private static final long STORE_CALL_MILLIS = 10_000;
     private static final List<Duration> CLOCK_JUMPS = List.of(
@@ -112,6 +113,7 @@ public final class Injector {
                 testbed.nodes().forEach(testbed::wipe);
                 history.endEra();
             }
+            case STUTTER -> stutter(random);
             case KILL_ENGINE -> {
                 announce(kind, node);
                 for (int kill = 0; kill < ENGINE_KILLS; kill++) {
@@ -164,6 +166,18 @@ public final class Injector {
         }
         stopped.addAll(nodes);
         testbed.kill(nodes);
+    }
+
+    /** Mostly too short for a failover, so that followers and twins have to answer for the node. */
+    private void stutter(SplittableRandom random) {
+        events.accept(new Event.Fault(FaultKind.STUTTER.toString(), "one node after another", true));
+        for (int pause = 0; pause < STUTTERS; pause++) {
+            String node = testbed.nodes().get(random.nextInt(testbed.nodes().size()));
+            testbed.pause(node);
+            Pause.millis(random.nextLong(30, random.nextInt(5) == 0 ? 2_500 : 400));
+            testbed.resume(node);
+            Pause.millis(random.nextLong(600));
+        }
     }
 
     private boolean cut(FaultKind kind, String node, SplittableRandom random) throws IOException {

@@ -75,7 +75,12 @@ public record Batch(long id, int producer, long sequence) {
     /** The row's time, counted from {@link #ORIGIN}. */
     public long secondOf(int line) {
         int amount = amountOf(line);
-        return isMarked(amount) ? -Duration.ofDays(30 + amount % 31).toSeconds() : id / 100;
+        return isMarked(amount) ? -Duration.ofDays(30 + amount % 31).toSeconds() : second();
+    }
+
+    /** The time of its rows that are not marked. */
+    public long second() {
+        return id / 100;
     }
 
     private List<Object> valuesOf(int line, KeyType keys) {

@@ -106,6 +106,7 @@ public sealed interface Event {
      * A short read, by key or of a view's group.
      *
      * @param cut the positions of the cut that came with the answer
+     * @param lines how many rows the answer had, which a history of format 3 does not say
      */
     record Lookup(
             Call call,
@@ -113,8 +114,31 @@ public sealed interface Event {
             @Nullable Receipt after,
             @Nullable Cut at,
             long @Nullable [] cut,
-            Selection.Amounts found)
+            Selection.Amounts found,
+            @Nullable Integer lines)
             implements Exchange, Bounded {}
+
+    /**
+     * A read of the rows after a cut.
+     *
+     * @param follow the stage that it waits for and reads up to. Its {@code since} is then the cut of the one before
+     * @param since null for a follower's first
+     * @param cut the positions of the cut that came with the answer
+     */
+    record Increment(
+            Call call,
+            Source source,
+            @Nullable Level follow,
+            @Nullable Cut since,
+            @Nullable Cut at,
+            long @Nullable [] cut,
+            Map<Integer, Digest> digests)
+            implements Exchange {}
+
+    /** By how much some of a node's counters have risen since they were last read. */
+    record Counted(String node, Map<String, Long> rises) implements Event {
+        public static final String MIRRORED = "short_reads_total";
+    }
 
     /** @param stages each one's positions by partition, with {@link #UNPROVED} for null */
     record Watermarks(Call call, Map<String, long[]> stages) implements Exchange {
@@ -174,7 +198,9 @@ public sealed interface Event {
         public enum Change {
             CREATE,
             RENAME,
-            DROP
+            DROP,
+            /** Of the table that was last dropped under the name. */
+            UNDROP
         }
     }
 
@@ -220,7 +246,7 @@ public sealed interface Event {
 
     /** The first event. */
     record Began(int format, int partitions, String command) implements Event {
-        public static final int FORMAT = 3;
+        public static final int FORMAT = 4;
     }
 
     /** @param abrupt whether it may make a leader fail or cut one off, which excuses the loss of accepted rows */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a short read asks for.
  *
- * @param fromSecond only rows from this time on, counted from {@link Batch#ORIGIN}
+ * @param fromSecond only rows, or minutes, from this time on, counted from {@link Batch#ORIGIN}
  */
 public record Selection(
         Shape shape, List<Long> meters, @Nullable Long fromSecond) {
@@ -18,7 +18,15 @@ public record Selection(
         /** One of those with the latest time. */
         NEWEST,
         /** The meters' groups in a view. */
-        GROUP
+        GROUP,
+        /** Their groups in a view by minute, from a recent time on. */
+        MINUTES,
+        /** Their rows from a recent time on, with other columns, so that a mirror need not hold the whole table. */
+        WINDOW;
+
+        public boolean isRecent() {
+            return this == MINUTES || this == WINDOW;
+        }
     }
 
     /** The amounts of some rows, in brief. */

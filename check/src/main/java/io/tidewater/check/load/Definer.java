@@ -15,6 +15,9 @@ final class Definer {
     private static final int LIVE_TABLES = 4;
     private static final int LIVE_COLUMNS = 2;
     private static final int TABLES_PER_COLUMN = 4;
+    /** Columns change only in the first third of each, since every change ends the table's mirrors. */
+    private static final long CYCLE_MICROS = 45_000_000;
+
     private static final String ALTER = "ALTER TABLE " + Schema.TABLE;
 
     private final Session session;
@@ -36,7 +39,7 @@ final class Definer {
             change(Verb.DROP, "side_" + (number - LIVE_TABLES), "DROP TABLE %s PURGE");
         }
         lookFor("side_" + Math.max(0, number - random.nextInt(2 * LIVE_TABLES)));
-        if (number % TABLES_PER_COLUMN == 0) {
+        if (number % TABLES_PER_COLUMN == 0 && session.history.nowMicros() % CYCLE_MICROS < CYCLE_MICROS / 3) {
             changeColumns(Definition.COLUMN_PREFIX + number);
         }
     }

@@ -11,7 +11,6 @@ import io.tidewater.check.history.Receipt;
 import io.tidewater.check.history.Selection;
 import io.tidewater.check.history.Selection.Amounts;
 import io.tidewater.check.history.Selection.Shape;
-import io.tidewater.core.Token;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Short reads of meters whose rows are arriving, long durable or both, with literals and with parameters. */
 final class Finder {
     private static final int MAX_METERS = 5;
+    private static final int RECENT_SECONDS = 8;
 
     private final Session session;
     private final List<Sql> interfaces;
@@ -43,16 +43,32 @@ final class Finder {
                     ? receipt
                     : choice == 4 ? session.lostReceipts.pick().orElse(null) : null;
             Cut at = choice == 5 ? session.cuts.pick().orElse(null) : null;
-            Selection selection = selectionNear(receipt.batch());
-            session.history.recordInAnyEra(() -> lookUp(node, selection, after, at));
+            Selection selection = selectionNear(receipt.batch(), Session.any(List.of(Shape.values()), random));
+            session.history.recordInAnyEra(() -> lookUp(Session.any(interfaces, random), node, selection, after, at));
         });
     }
 
-    private Selection selectionNear(Batch batch) {
-        Shape shape = Session.any(List.of(Shape.values()), random);
+    /** Asks only this node, and only for what a mirror may answer. Returns whether it got an answer. */
+    boolean rush(String node, Shape shape) {
+        return session.receipts
+                .pick()
+                .map(receipt -> {
+                    Selection selection = selectionNear(receipt.batch(), shape);
+                    return session.history.recordInAnyEra(() -> lookUp(session.http, node, selection, null, null));
+                })
+                .filter(lookup -> lookup.call().succeeded())
+                .isPresent();
+    }
+
+    private Selection selectionNear(Batch batch, Shape shape) {
         List<Long> meters = new ArrayList<>(List.of(meterNear(batch)));
         for (int more = random.nextInt(4) == 0 ? random.nextInt(MAX_METERS) : 0; more > 0; more--) {
             meters.add(meterNear(session.receipts.pick().map(Receipt::batch).orElse(batch)));
+        }
+        if (shape.isRecent()) {
+            // Now and then one reaches back to rows that a mirror has freed.
+            int reach = (shape == Shape.MINUTES ? 10 : 1) * (random.nextInt(2_000) == 0 ? 60 : RECENT_SECONDS);
+            return new Selection(shape, meters, session.newestSecond() - random.nextInt(reach));
         }
         boolean bounded = shape != Shape.GROUP && random.nextInt(3) == 0;
         return new Selection(
@@ -65,15 +81,14 @@ final class Finder {
                 : batch.meterOf(random.nextInt(batch.rows()));
     }
 
-    private Lookup lookUp(String node, Selection selection, @Nullable Receipt after, @Nullable Cut at) {
+    private Lookup lookUp(Sql through, String node, Selection selection, @Nullable Receipt after, @Nullable Cut at) {
         List<Object> parameters = new ArrayList<>();
         Function<Object, String> asParameter = value -> {
             parameters.add(value);
             return "$" + parameters.size();
         };
         String sql = sqlOf(selection, random.nextBoolean() ? asParameter : Batch::literalOf);
-        Answer answer = Session.any(interfaces, random)
-                .ask(
+        Answer answer = through.ask(
                         node,
                         new Question(
                                 sql,
@@ -81,14 +96,12 @@ final class Finder {
                                 after == null ? null : after.token(),
                                 at == null ? null : at.token(),
                                 false));
-        long[] cut = answer.cut().isEmpty()
-                ? null
-                : Token.parse(answer.cut()).cuts().getFirst().positions();
+        long[] cut = answer.positions();
         if (cut != null && at == null && random.nextInt(10) == 0) {
             session.cuts.add(new Cut(session.history.era(), answer.cut(), cut));
         }
         Amounts found = answer.rows().valueStream().map(Finder::amountsOf).reduce(Amounts.NONE, Amounts::plus);
-        return new Lookup(answer.call(), selection, after, at, cut, found);
+        return new Lookup(answer.call(), selection, after, at, cut, found, answer.rows().size());
     }
 
     private String sqlOf(Selection selection, Function<Object, String> spell) {
@@ -99,13 +112,15 @@ final class Finder {
         String where =
                 meters.size() == 1 ? "meter = " + meters.getFirst() : "meter IN (" + String.join(", ", meters) + ")";
         if (selection.fromSecond() != null) {
-            where += " AND ts >= " + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond()));
+            where += (selection.shape() == Shape.MINUTES ? " AND minute >= " : " AND ts >= ") + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond()));
         }
         return switch (selection.shape()) {
             case ROWS -> "SELECT amount, ts FROM facts WHERE " + where;
             case TOTAL -> "SELECT count(*), sum(amount), max(amount) FROM facts WHERE " + where;
             case NEWEST -> "SELECT amount, ts FROM facts WHERE " + where + " ORDER BY ts DESC LIMIT 1";
             case GROUP -> "SELECT n, total, most FROM by_meter WHERE " + where;
+            case MINUTES -> "SELECT n, total, most FROM by_minute WHERE " + where;
+            case WINDOW -> "SELECT amount, note FROM facts WHERE " + where;
         };
     }
 

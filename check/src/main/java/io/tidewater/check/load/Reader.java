@@ -1,5 +1,6 @@
 package io.tidewater.check.load;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
@@ -36,13 +37,14 @@ final class Reader {
         String node = session.anyNode(random);
         Source source = WHOLE_SOURCES.get(random.nextInt(WHOLE_SOURCES.size()));
         boolean staleOk = random.nextInt(3) == 0;
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
             case 0 -> read(node, source, null, null, staleOk);
             case 1 -> anyReceipt().ifPresent(receipt -> read(node, source, receipt, null, staleOk));
             case 2 -> anyReceipt().ifPresent(receipt -> read(node, Source.KEY, receipt, null, staleOk));
             case 3, 4 -> session.watermarks.pick().ifPresent(cut -> read(node, source, null, cut, false));
             case 5 -> session.cuts.pick().ifPresent(cut -> read(node, source, null, cut, false));
             case 6 -> readTableWith(node, source == Source.TABLE ? Source.VIEW : source);
+            case 7 -> anyCut().ifPresent(one -> anyCut().ifPresent(other -> readSince(node, source, one, other)));
             default ->
                 anyReceipt().ifPresent(receipt -> {
                     String stage = Schema.STAGES.get(random.nextInt(Schema.STAGES.size()));
@@ -95,6 +97,24 @@ final class Reader {
             return new Read(
                     answer.call(), Source.TABLE, null, null, false, answer.behind(), digestsOf(answer, Source.TABLE));
         });
+    }
+
+    /** Between two cuts if one is nowhere beyond the other, and else from one of them on. */
+    private void readSince(String node, Source source, Cut one, Cut other) {
+        Cut since = isWithin(other, one) ? other : one;
+        Cut at = isWithin(one, other) ? other : isWithin(other, one) ? one : null;
+        session.history.recordInAnyEra(() -> Follower.ask(anyInterface(), node, source, null, since, at).event());
+    }
+
+    private static boolean isWithin(Cut earlier, Cut later) {
+        return earlier.era() == later.era()
+                && !earlier.token().equals(later.token())
+                && IntStream.range(0, earlier.positions().length)
+                        .allMatch(partition -> earlier.positions()[partition] <= later.positions()[partition]);
+    }
+
+    private Optional<Cut> anyCut() {
+        return (random.nextBoolean() ? session.cuts : session.watermarks).pick();
     }
 
     private Optional<Receipt> anyReceipt() {

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes three names round two tables, and three round each one's two columns, and drops and makes them again. After
+ * Passes three names round two tables, and three round each one's two columns, and drops them, to make them again or bring them back. After
  * each statement it writes and reads by those names on every node, and sends an earlier write again. A statement that
  * failed may take effect at any time, so it then starts afresh under other names.
  */
@@ -97,7 +97,7 @@ final class Renamer {
         String name = table.name;
         String column = Session.any(table.columns, random);
         String alter = "ALTER TABLE " + name;
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0, 1 -> {
                 table.name =
                         freeOf(names, tables.stream().map(other -> other.name).toList());
@@ -114,6 +114,12 @@ final class Renamer {
             case 4 -> {
                 define(Change.DROP, name, column, null, alter + " DROP COLUMN " + column);
                 define(Change.CREATE, name, column, null, alter + " ADD COLUMN " + column + " BIGINT");
+                resend(table);
+            }
+            case 5 -> {
+                define(Change.DROP, name, null, null, "DROP TABLE " + name);
+                probe(name, column);
+                define(Change.UNDROP, name, null, null, "UNDROP TABLE " + name);
                 resend(table);
             }
             default -> {

@@ -34,6 +34,9 @@ public final class Schema {
                 """
                 CREATE MATERIALIZED VIEW by_meter AS
                   SELECT meter, count(*) AS n, sum(amount) AS total, max(amount) AS most FROM facts GROUP BY 1""",
+                """
+                CREATE MATERIALIZED VIEW by_minute AS SELECT meter, date_trunc('minute', ts) AS minute,
+                  count(*) AS n, sum(amount) AS total, max(amount) AS most FROM facts GROUP BY 1, 2""",
                 "CREATE SEARCH INDEX notes ON facts (note)",
                 """
                 CREATE TABLE recent (n BIGINT NOT NULL, ts TIMESTAMPTZ NOT NULL)

@@ -101,6 +101,11 @@ final class Session {
         return new Batch(batchIds.getAndIncrement(), producer, sequence);
     }
 
+    /** The time of the rows that are being sent. */
+    long newestSecond() {
+        return new Batch(batchIds.get(), Batch.NO_PRODUCER, 0).second();
+    }
+
     /** Also one that is dead, paused or cut off: that is where a stale answer would come from. */
     String anyNode(SplittableRandom random) {
         return nodes.get(random.nextInt(nodes.size()));

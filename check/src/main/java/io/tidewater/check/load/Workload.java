@@ -1,5 +1,6 @@
 package io.tidewater.check.load;
 
+import io.tidewater.check.history.Level;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Iceberg;
 import io.tidewater.check.history.Event.Read;
@@ -33,6 +34,7 @@ public final class Workload {
     private static final long WATCH_GAP_MILLIS = 40;
     private static final long DEFINE_GAP_MILLIS = 1_000;
     private static final long RENAME_GAP_MILLIS = 300;
+    private static final long FOLLOW_GAP_MILLIS = 200;
     private static final long LIST_GAP_MILLIS = 1_000;
     /** However large the table grows, an observer rests about as long as it worked, up to this. */
     private static final long MAX_REST_MILLIS = 1_000;
@@ -81,6 +83,10 @@ public final class Workload {
             observe(new KeyHolder(session, random.split())::step, DEFINE_GAP_MILLIS);
         }
         startFinders(finders);
+        for (Level level : List.of(Level.REPLICATED, Level.DURABLE)) {
+            observe(new Follower(session, level, random.split())::step, FOLLOW_GAP_MILLIS);
+        }
+        session.nodes.forEach(node -> observe(new Counters(session, node)::step, LIST_GAP_MILLIS));
         SplittableRandom outside = random.split();
         observe(() -> readFromOutside(session.anyNode(outside)), LIST_GAP_MILLIS);
     }
@@ -103,6 +109,7 @@ public final class Workload {
                                     .forEach(_ -> crowd.get(index).step(node)));
                 },
                 MAX_REST_MILLIS);
+        observe(new Rush(session, count, random.split())::step, MAX_REST_MILLIS);
     }
 
     /** A quarter use the Java client, and a few PostgreSQL's protocol. Both have some of the busiest. */

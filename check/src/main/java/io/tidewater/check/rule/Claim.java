@@ -1,5 +1,7 @@
 package io.tidewater.check.rule;
 
+import java.util.Objects;
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Wait;
@@ -28,6 +30,10 @@ record Claim(String stage, int partition, long position) {
                 read.digests()
                         .forEach((partition, digest) ->
                                 claims.add(new Claim(Level.REPLICATED.text(), partition, digest.last())));
+            case Increment read -> {
+                String stage = Objects.requireNonNullElse(read.follow(), Level.REPLICATED).text();
+                read.digests().forEach((partition, digest) -> claims.add(new Claim(stage, partition, digest.last())));
+            }
             case Watermarks watermarks ->
                 watermarks.stages().forEach((stage, positions) -> {
                     for (int partition = 0; partition < positions.length; partition++) {

@@ -1,5 +1,6 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Entry;
@@ -65,6 +66,7 @@ final class ErrorsProper implements Rule {
             case NamedRead _ -> Set.of(Call.NOT_FOUND, "INVALID_SQL", Call.POSITION_LOST);
             case KeyUse use when use.action() == KeyUse.Action.READ -> Set.of(Call.UNAUTHENTICATED);
             case KeyUse use when use.action() == KeyUse.Action.TRESPASS -> Set.of(Call.UNAUTHENTICATED, Call.FORBIDDEN);
+            case Increment read when read.since() != null -> Set.of(Call.POSITION_LOST);
             case Wait _ -> Set.of(Call.POSITION_LOST);
             case Bounded read when read.after() != null || read.at() != null -> Set.of(Call.POSITION_LOST);
             default -> Set.of();

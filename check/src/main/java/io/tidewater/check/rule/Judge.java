@@ -24,6 +24,7 @@ public final class Judge {
             new TokensHonoured(),
             new ReadsExact(),
             new LookupsExact(),
+            new IncrementsExact(),
             new ReadsFresh(),
             new OutsideReadsDurable(),
             new RetentionExact(),

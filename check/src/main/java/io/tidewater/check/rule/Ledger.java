@@ -106,6 +106,11 @@ final class Ledger {
         return IntStream.range(0, partitions()).allMatch(partition -> knows(partition, cut[partition]));
     }
 
+    boolean hasSameRows(long[] one, long[] other) {
+        return IntStream.range(0, partitions())
+                .allMatch(partition -> upTo(partition, one[partition], false).equals(upTo(partition, other[partition], false)));
+    }
+
     /** Of the rows that were <em>sent</em> in the batches up to this position. */
     Digest upTo(int partition, long position, boolean markedOnly) {
         var entry = logs.get(partition).floorEntry(position);

@@ -1,5 +1,6 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.Selection.Shape;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Lookup;
@@ -12,11 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** A short read has exactly its meters' rows up to the cut that it returns, and that cut is one that was asked for. */
 final class LookupsExact implements Rule {
-    private record Row(int partition, long position, int amount, long second) {}
+    private record Row(long meter, int partition, long position, int amount, long second) {
+        long minuteStart() {
+            return second - Math.floorMod(second, 60);
+        }
+    }
 
     private final Map<Long, List<Row>> rowsByMeter = new HashMap<>();
 
@@ -28,7 +32,7 @@ final class LookupsExact implements Rule {
             for (int line = 0, rows = batch.rows(); line < rows; line++) {
                 rowsByMeter
                         .computeIfAbsent(batch.meterOf(line), _ -> new ArrayList<>())
-                        .add(new Row(
+                        .add(new Row(batch.meterOf(line),
                                 placed.partition(), placed.first() + line, batch.amountOf(line), batch.secondOf(line)));
             }
         }
@@ -50,31 +54,44 @@ final class LookupsExact implements Rule {
         } else if (lookup.after() != null
                 && cut[lookup.after().partition()] < lookup.after().position()) {
             violations.add("The cut is short of the token");
-        } else if (lookup.at() != null && !hasSameRows(cut, lookup.at().positions(), ledger)) {
+        } else if (lookup.at() != null && !ledger.hasSameRows(cut, lookup.at().positions())) {
             violations.add("The cut is not the one that was asked for");
         } else {
-            List<Amounts> proper = answersTo(lookup.selection(), cut);
+            Selection selection = lookup.selection();
+            List<Row> rows = rowsOf(selection, cut);
+            List<Amounts> proper = answersTo(selection.shape(), rows);
+            long lines = linesOf(selection.shape(), rows);
             if (!proper.contains(lookup.found())) {
                 violations.add("At its cut, the answer is one of " + proper);
+            } else if (lookup.lines() != null && lookup.lines() != lines) {
+                violations.add("At its cut, the answer has %d rows".formatted(lines));
             }
         }
     }
 
-    private static boolean hasSameRows(long[] one, long[] other, Ledger ledger) {
-        return IntStream.range(0, ledger.partitions())
-                .allMatch(partition -> ledger.upTo(partition, one[partition], false)
-                        .equals(ledger.upTo(partition, other[partition], false)));
+    private List<Row> rowsOf(Selection selection, long[] cut) {
+        long from = Objects.requireNonNullElse(selection.fromSecond(), Long.MIN_VALUE);
+        return selection.meters().stream()
+                .distinct()
+                .flatMap(meter -> rowsByMeter.getOrDefault(meter, List.of()).stream())
+                .filter(row -> row.position() <= cut[row.partition()]
+                        && (selection.shape() == Shape.MINUTES ? row.minuteStart() : row.second()) >= from)
+                .toList();
+    }
+
+    private static long linesOf(Shape shape, List<Row> rows) {
+        return switch (shape) {
+            case ROWS, WINDOW -> rows.size();
+            case TOTAL -> 1;
+            case NEWEST -> Math.min(1, rows.size());
+            case GROUP -> rows.stream().map(Row::meter).distinct().count();
+            case MINUTES -> rows.stream().map(row -> List.of(row.meter(), row.minuteStart())).distinct().count();
+        };
     }
 
     /** Several if rows tie for the newest. */
-    private List<Amounts> answersTo(Selection selection, long[] cut) {
-        long from = Objects.requireNonNullElse(selection.fromSecond(), Long.MIN_VALUE);
-        List<Row> rows = selection.meters().stream()
-                .distinct()
-                .flatMap(meter -> rowsByMeter.getOrDefault(meter, List.of()).stream())
-                .filter(row -> row.position() <= cut[row.partition()] && row.second() >= from)
-                .toList();
-        if (selection.shape() != Selection.Shape.NEWEST || rows.isEmpty()) {
+    private static List<Amounts> answersTo(Shape shape, List<Row> rows) {
+        if (shape != Shape.NEWEST || rows.isEmpty()) {
             return List.of(rows.stream().map(row -> Amounts.of(row.amount())).reduce(Amounts.NONE, Amounts::plus));
         }
         long newest = rows.stream().mapToLong(Row::second).max().orElseThrow();

@@ -25,6 +25,8 @@ final class NamesFollowed implements Rule {
 
     /** The values that were acknowledged, by table and column. */
     private final Map<String, Map<String, Set<Long>>> tables = new HashMap<>();
+    /** The same for the table that was last dropped under each name. */
+    private final Map<String, Map<String, Set<Long>>> dropped = new HashMap<>();
     /** Of the acknowledged values, those that no restore can have taken, with their positions. */
     private final Map<Long, Long> owed = new HashMap<>();
     /** Their requests may arrive at any later time, and then go by the names of that time. */
@@ -57,15 +59,21 @@ final class NamesFollowed implements Rule {
 
     private void apply(Naming naming) {
         if (naming.column() == null) {
-            change(tables, naming.table(), naming, new HashMap<>(Map.of("c0", new HashSet<>(), "c1", new HashSet<>())));
+            if (naming.change() == Naming.Change.DROP && tables.containsKey(naming.table())) {
+                dropped.put(naming.table(), tables.get(naming.table()));
+            }
+            Map<String, Set<Long>> given = naming.change() == Naming.Change.UNDROP
+                    ? Objects.requireNonNull(dropped.get(naming.table()))
+                    : new HashMap<>(Map.of("c0", new HashSet<>(), "c1", new HashSet<>()));
+            change(tables, naming.table(), naming, given);
         } else {
             change(Objects.requireNonNull(tables.get(naming.table())), naming.column(), naming, new HashSet<>());
         }
     }
 
-    private static <T> void change(Map<String, T> names, String name, Naming naming, T empty) {
+    private static <T> void change(Map<String, T> names, String name, Naming naming, T given) {
         switch (naming.change()) {
-            case CREATE -> names.put(name, empty);
+            case CREATE, UNDROP -> names.put(name, given);
             case RENAME -> names.put(naming.newName(), names.remove(name));
             case DROP -> names.remove(name);
         }

@@ -1,5 +1,7 @@
 package io.tidewater.check.rule;
 
+import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Lookup;
@@ -28,7 +30,10 @@ final class ReadsFresh implements Rule {
             }
         }
         if (entry.event() instanceof Lookup lookup && lookup.cut() != null) {
-            checkCut(entry, lookup, lookup.cut(), ledger, violations);
+            checkCut(entry, lookup.call(), lookup.at() == null, lookup.cut(), ledger, violations);
+        }
+        if (entry.event() instanceof Increment read && read.cut() != null && read.follow() == null) {
+            checkCut(entry, read.call(), read.at() == null, read.cut(), ledger, violations);
         }
         for (Claim claim : Claim.in(entry.event())) {
             if (claim.isReplicated()) {
@@ -37,12 +42,12 @@ final class ReadsFresh implements Rule {
         }
     }
 
-    private void checkCut(Entry entry, Lookup lookup, long[] cut, Ledger ledger, Violations violations) {
+    private void checkCut(Entry entry, Call call, boolean fresh, long[] cut, Ledger ledger, Violations violations) {
         for (int partition = 0; partition < cut.length; partition++) {
-            long owed = ledger.upTo(partition, replicated.before(lookup.call().startMicros(), partition), false)
+            long owed = ledger.upTo(partition, replicated.before(call.startMicros(), partition), false)
                     .last();
-            if (lookup.at() == null && cut[partition] < owed) {
-                violations.add("Partition %d had reached %d before the lookup began".formatted(partition, owed));
+            if (fresh && cut[partition] < owed) {
+                violations.add("Partition %d had reached %d before the read began".formatted(partition, owed));
                 return;
             }
             replicated.raise(entry, partition, cut[partition]);

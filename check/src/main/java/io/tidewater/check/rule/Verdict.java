@@ -19,7 +19,9 @@ public final class Verdict {
     private final Map<String, Long> violations = new TreeMap<>();
     private final Map<String, List<String>> examples = new TreeMap<>();
     private final Map<String, Map<String, Long>> counts = new TreeMap<>();
+    private final Map<String, Long> counters = new TreeMap<>();
     private long operations;
+    private long lookups;
     private long unjudged;
     private long lastMicros;
     private boolean finished;
@@ -33,6 +35,11 @@ public final class Verdict {
 
     public void print(PrintWriter out) {
         counts.forEach((kind, outcomes) -> out.printf("%-24s %s%n", kind, outcomes));
+        if (lookups > 0 && !counters.isEmpty()) {
+            out.printf(
+                    "%nMirrors answered about %d%% of %,d lookups. The nodes counted %s%n",
+                    100 * counters.getOrDefault(Event.Counted.MIRRORED, 0L) / lookups, lookups, counters);
+        }
         examples.forEach((rule, lines) -> {
             out.printf("%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));
             lines.forEach(line -> out.println("  " + line));
@@ -60,10 +67,12 @@ public final class Verdict {
             case Event.Exchange exchange -> {
                 operations++;
                 unjudged += !covered && exchange.call().succeeded() ? 1 : 0;
+                lookups += exchange instanceof Event.Lookup && exchange.call().succeeded() ? 1 : 0;
                 Call.Failure failure = exchange.call().failure();
                 count(kindOf(exchange), failure == null ? successOf(exchange) : failure.code());
             }
             case Event.Fault fault -> count("faults", fault.name());
+            case Event.Counted counted -> counted.rises().forEach((name, rise) -> counters.merge(name, rise, Long::sum));
             case Event.Finished _ -> finished = true;
             default -> {}
         }
@@ -78,6 +87,7 @@ public final class Verdict {
                 + switch (exchange) {
                     case Event.Read read -> " " + read.source();
                     case Event.Lookup lookup -> " " + lookup.selection().shape();
+                    case Event.Increment read -> " " + (read.follow() == null ? read.source() : read.follow());
                     case Event.KeyUse use -> " " + use.action();
                     default -> "";
                 };
@@ -91,6 +101,7 @@ public final class Verdict {
             when write.reached() != null -> write.reached().text();
             case Event.Status status -> status.written() == null ? "not_written" : "written";
             case Event.Read read when !read.behind().isEmpty() -> "stale";
+            case Event.Increment read when read.digests().isEmpty() -> "empty";
             default -> "ok";
         };
     }

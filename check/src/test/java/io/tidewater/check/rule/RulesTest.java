@@ -10,6 +10,7 @@ import static io.tidewater.check.rule.Story.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
+import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
@@ -369,6 +370,7 @@ class RulesTest {
         Selection all = new Selection(Shape.TOTAL, metersOf(A, B), null);
         Selection newest = new Selection(Shape.NEWEST, metersOf(A, B), null);
         Selection future = new Selection(Shape.ROWS, metersOf(A, B), 1_000_000L);
+        Selection minutes = new Selection(Shape.MINUTES, metersOf(A, B), null);
         Amounts both = amountsOf(A).plus(amountsOf(B));
         return Stream.of(
                 allows(
@@ -379,6 +381,10 @@ class RulesTest {
                                 .acknowledged(REPLICATED, B)
                                 .lookUp(all, null, B.position(), both)
                                 .listed(A, B)),
+                catches(
+                        "LookupsExact",
+                        "a view's group in two parts",
+                        story -> story.lookUp(minutes, A.position(), amountsOf(A), A.batch().rows() + 1).listed(A)),
                 catchesLookup("LookupsExact", "less than the cut", all, B.position(), amountsOf(A)),
                 catchesLookup("LookupsExact", "rows counted twice", all, B.position(), both.plus(amountsOf(B))),
                 catchesLookup("LookupsExact", "rows before the time bound", future, B.position(), both),
@@ -392,6 +398,48 @@ class RulesTest {
                                 .lookUp(all, B, A.position(), amountsOf(A))
                                 .status(B.batch(), REPLICATED)
                                 .listed(A, B)));
+    }
+
+    @TestFactory
+    Stream<DynamicTest> increments() {
+        String rule = "IncrementsExact";
+        return Stream.of(
+                allows(
+                        "a follower that gets each row once, and may lag",
+                        story -> story.acknowledged(REPLICATED, B)
+                                .readSince(REPLICATED, 0, A.position(), digestOf(false, A))
+                                .readSince(REPLICATED, A.position(), A.position(), Digest.EMPTY)
+                                .readSince(null, A.position(), B.position(), digestOf(false, B))
+                                .listed(A, B)),
+                allows(
+                        "a replicated cut that a restore takes",
+                        story -> story.listed(A).restore().lostSince(REPLICATED, A.position()).listed()),
+                catchesSince(rule, "rows again", REPLICATED, B.position(), digestOf(false, A, B)),
+                catchesSince(rule, "rows passed over", REPLICATED, B.position(), Digest.EMPTY),
+                catchesSince(rule, "a cut that goes back", REPLICATED, 0, Digest.EMPTY),
+                catchesSince("ReadsFresh", "an old cut", null, A.position(), Digest.EMPTY),
+                catches(
+                        rule,
+                        "a cut that is called lost",
+                        story -> story.lostSince(null, A.position()).listed(A)),
+                catches(
+                        rule,
+                        "a durable follower that cannot go on",
+                        story -> story.listed(A).restore().lostSince(DURABLE, A.position()).listed(A)),
+                catches(
+                        rule,
+                        "a lost cut that is read on from",
+                        story -> story.listed(A)
+                                .restore()
+                                .readSince(REPLICATED, A.position(), position(9, 0), Digest.EMPTY)
+                                .listed()),
+                catches(
+                        "DurableKept",
+                        "a durable follower's rows that a restore takes",
+                        story -> story.readSince(DURABLE, 0, A.position(), digestOf(false, A))
+                                .listed(A)
+                                .restore()
+                                .listed()));
     }
 
     @TestFactory
@@ -432,6 +480,13 @@ class RulesTest {
                 allows(
                         "a retry that is recognised",
                         story -> reused(story).add(new Event.Resend(story.call(null), 1, true, 7))),
+                catches(
+                        rule,
+                        "a table that comes back empty",
+                        story -> reused(story)
+                                .name(Change.DROP, "b", null, null)
+                                .name(Change.UNDROP, "b", null, null)
+                                .readFrom("b", "c0")),
                 catches(
                         rule,
                         "a read of the name's last table",
@@ -561,6 +616,15 @@ class RulesTest {
                 name,
                 story -> story.acknowledged(REPLICATED, B)
                         .lookUp(selection, null, cut, found)
+                        .listed(A, B));
+    }
+
+    private static DynamicTest catchesSince(String rule, String name, Level follow, long cut, Digest digest) {
+        return catches(
+                rule,
+                name,
+                story -> story.acknowledged(REPLICATED, B)
+                        .readSince(follow, A.position(), cut, digest)
                         .listed(A, B));
     }
 

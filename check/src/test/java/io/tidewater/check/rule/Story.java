@@ -117,7 +117,23 @@ final class Story {
     }
 
     Story lookUp(Selection selection, Receipt after, long cut, Selection.Amounts found) {
-        return add(new Event.Lookup(call(null), selection, after, null, new long[] {cut}, found));
+        return add(new Event.Lookup(call(null), selection, after, null, new long[] {cut}, found, null));
+    }
+
+    Story lookUp(Selection selection, long cut, Selection.Amounts found, int lines) {
+        return add(new Event.Lookup(call(null), selection, null, null, new long[] {cut}, found, lines));
+    }
+
+    Story readSince(Level follow, long since, long cut, Digest digest) {
+        Cut from = new Cut(0, "cut", new long[] {since});
+        Map<Integer, Digest> digests = digest.rows() == 0 ? Map.of() : Map.of(0, digest);
+        return add(new Event.Increment(call(null), Source.TABLE, follow, from, null, new long[] {cut}, digests));
+    }
+
+    Story lostSince(Level follow, long since) {
+        Cut from = new Cut(0, "cut", new long[] {since});
+        Call lost = call(error(410, Call.POSITION_LOST, ""));
+        return add(new Event.Increment(lost, Source.TABLE, follow, from, null, null, Map.of()));
     }
 
     Story name(Event.Naming.Change change, String table, String column, String newName) {
