@@ -3,6 +3,9 @@ package io.tidewater.core.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.Token;
+import java.math.BigDecimal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -34,11 +37,21 @@ class FrameFuzzTest {
                 hello,
                 frame(ClientProtocol.STATUS, new StatusRequest(7, "gateway", 3, 1, 1_000)),
                 frame(
+                        ClientProtocol.QUERY,
+                        new QueryRequest(
+                                "SELECT $1, $2, $3",
+                                List.of(7L, "text", new BigDecimal("1.5")),
+                                List.of(Token.of(7, 0, 3)),
+                                List.of(),
+                                false,
+                                Level.REPLICATED,
+                                1_000)),
+                frame(
                         ClientProtocol.WRITE,
                         new WriteRequest(7, 0, "gateway", 3, 1, Level.DURABLE, 1_000, ColumnBatch.of(new byte[64]))));
         List<Object> heard = new ArrayList<>();
         Dispatcher<String> dispatcher = new Dispatcher<>(_ -> "caller");
-        for (Method<?, ?> method : List.of(ClientProtocol.STATUS, ClientProtocol.WRITE)) {
+        for (Method<?, ?> method : List.of(ClientProtocol.STATUS, ClientProtocol.QUERY, ClientProtocol.WRITE)) {
             dispatcher.serve(method, (request, _) -> {
                 heard.add(request);
                 return new CompletableFuture<>();
