@@ -43,6 +43,11 @@ class CheckTest {
             assertThat(run.out()).containsPattern("http " + call + " .*ok=");
         }
 
+        assertThat(run.out())
+                .containsPattern("increment replicated .*ok=")
+                .containsPattern("increment durable .*ok=")
+                .containsPattern("short_reads_total=[1-9]");
+
         Result again = TestCluster.run("check", "--judge=" + folder.resolve("history.jsonl.gz"));
         assertThat(run.out()).endsWith(again.out());
         assertThat(again.exitCode()).isZero();

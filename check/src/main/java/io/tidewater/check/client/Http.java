@@ -2,9 +2,6 @@ package io.tidewater.check.client;
 
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,14 +11,17 @@ import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.Via;
 import io.tidewater.check.testbed.Testbed;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -81,7 +81,9 @@ public final class Http implements Sql, AutoCloseable {
 
     /** Empty unless the process answers with a page. */
     public Optional<String> page(String process, String path) {
-        HttpRequest request = request(process, path).timeout(Duration.ofMillis(TIMEOUT_MILLIS)).build();
+        HttpRequest request = request(process, path)
+                .timeout(Duration.ofMillis(TIMEOUT_MILLIS))
+                .build();
         try {
             HttpResponse<String> response = clients.getFirst().send(request, HttpResponse.BodyHandlers.ofString());
             return Optional.of(response.body()).filter(_ -> response.statusCode() == 200);

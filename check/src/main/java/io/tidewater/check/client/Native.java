@@ -1,6 +1,5 @@
 package io.tidewater.check.client;
 
-import io.tidewater.core.Level;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
@@ -13,6 +12,7 @@ import io.tidewater.client.QueryResult;
 import io.tidewater.client.Row;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Level;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -51,7 +51,9 @@ public final class Native implements Sql, AutoCloseable {
         query = question.after() == null ? query : query.after(Token.parse(question.after()));
         query = question.at() == null ? query : query.at(Token.parse(question.at()));
         query = question.since() == null ? query : query.since(Token.parse(question.since()));
-        query = question.follow() == null ? query : query.follow(Level.valueOf(question.follow().name()));
+        query = question.follow() == null
+                ? query
+                : query.follow(Level.valueOf(question.follow().name()));
         long startMicros = history.nowMicros();
         try (QueryResult result = client.query(question.staleOk() ? query.staleOk() : query)) {
             ArrayNode rows = JsonNodeFactory.instance.arrayNode();

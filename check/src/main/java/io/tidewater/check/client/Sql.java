@@ -1,10 +1,10 @@
 package io.tidewater.check.client;
 
-import io.tidewater.core.Token;
-import io.tidewater.check.history.Level;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.tidewater.check.history.Call;
+import io.tidewater.check.history.Level;
+import io.tidewater.core.Token;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -22,13 +22,15 @@ final class Counters {
 
     void step() {
         Map<String, Long> rises = new TreeMap<>();
-        COUNTER.matcher(session.http.page(node, "/metrics").orElse("")).results().forEach(line -> {
-            long value = (long) Double.parseDouble(line.group(2));
-            long before = last.getOrDefault(line.group(1), 0L);
-            last.put(line.group(1), value);
-            // A node that restarts counts from 0 again.
-            rises.put(line.group(1), value < before ? value : value - before);
-        });
+        COUNTER.matcher(session.http.page(node, "/metrics").orElse(""))
+                .results()
+                .forEach(line -> {
+                    long value = (long) Double.parseDouble(line.group(2));
+                    long before = last.getOrDefault(line.group(1), 0L);
+                    last.put(line.group(1), value);
+                    // A node that restarts counts from 0 again.
+                    rises.put(line.group(1), value < before ? value : value - before);
+                });
         if (!rises.isEmpty()) {
             session.history.record(new Counted(node, rises));
         }

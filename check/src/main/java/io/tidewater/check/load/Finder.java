@@ -89,19 +89,16 @@ final class Finder {
         };
         String sql = sqlOf(selection, random.nextBoolean() ? asParameter : Batch::literalOf);
         Answer answer = through.ask(
-                        node,
-                        new Question(
-                                sql,
-                                parameters,
-                                after == null ? null : after.token(),
-                                at == null ? null : at.token(),
-                                false));
+                node,
+                new Question(
+                        sql, parameters, after == null ? null : after.token(), at == null ? null : at.token(), false));
         long[] cut = answer.positions();
         if (cut != null && at == null && random.nextInt(10) == 0) {
             session.cuts.add(new Cut(session.history.era(), answer.cut(), cut));
         }
         Amounts found = answer.rows().valueStream().map(Finder::amountsOf).reduce(Amounts.NONE, Amounts::plus);
-        return new Lookup(answer.call(), selection, after, at, cut, found, answer.rows().size());
+        return new Lookup(
+                answer.call(), selection, after, at, cut, found, answer.rows().size());
     }
 
     private String sqlOf(Selection selection, Function<Object, String> spell) {
@@ -112,7 +109,8 @@ final class Finder {
         String where =
                 meters.size() == 1 ? "meter = " + meters.getFirst() : "meter IN (" + String.join(", ", meters) + ")";
         if (selection.fromSecond() != null) {
-            where += (selection.shape() == Shape.MINUTES ? " AND minute >= " : " AND ts >= ") + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond()));
+            where += (selection.shape() == Shape.MINUTES ? " AND minute >= " : " AND ts >= ")
+                    + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond()));
         }
         return switch (selection.shape()) {
             case ROWS -> "SELECT amount, ts FROM facts WHERE " + where;

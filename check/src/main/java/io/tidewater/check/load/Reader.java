@@ -1,6 +1,5 @@
 package io.tidewater.check.load;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.check.client.Sql;
 import io.tidewater.check.client.Sql.Answer;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Queries and waits of every kind and through every interface, with tokens that are fresh, old or lost. */
@@ -103,7 +103,8 @@ final class Reader {
     private void readSince(String node, Source source, Cut one, Cut other) {
         Cut since = isWithin(other, one) ? other : one;
         Cut at = isWithin(one, other) ? other : isWithin(other, one) ? one : null;
-        session.history.recordInAnyEra(() -> Follower.ask(anyInterface(), node, source, null, since, at).event());
+        session.history.recordInAnyEra(() ->
+                Follower.ask(anyInterface(), node, source, null, since, at).event());
     }
 
     private static boolean isWithin(Cut earlier, Cut later) {

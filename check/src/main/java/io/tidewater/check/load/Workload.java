@@ -1,12 +1,12 @@
 package io.tidewater.check.load;
 
-import io.tidewater.check.history.Level;
 import io.tidewater.check.client.Http;
 import io.tidewater.check.client.Iceberg;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.KeyType;
+import io.tidewater.check.history.Level;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;

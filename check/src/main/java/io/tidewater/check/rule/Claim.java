@@ -1,8 +1,7 @@
 package io.tidewater.check.rule;
 
-import java.util.Objects;
-import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Wait;
 import io.tidewater.check.history.Event.Watermarks;
@@ -11,6 +10,7 @@ import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Receipt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** An answer's word that a stage has reached a position. */
 record Claim(String stage, int partition, long position) {
@@ -31,7 +31,8 @@ record Claim(String stage, int partition, long position) {
                         .forEach((partition, digest) ->
                                 claims.add(new Claim(Level.REPLICATED.text(), partition, digest.last())));
             case Increment read -> {
-                String stage = Objects.requireNonNullElse(read.follow(), Level.REPLICATED).text();
+                String stage = Objects.requireNonNullElse(read.follow(), Level.REPLICATED)
+                        .text();
                 read.digests().forEach((partition, digest) -> claims.add(new Claim(stage, partition, digest.last())));
             }
             case Watermarks watermarks ->

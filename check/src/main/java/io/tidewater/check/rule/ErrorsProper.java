@@ -1,12 +1,12 @@
 package io.tidewater.check.rule;
 
-import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Bounded;
 import io.tidewater.check.history.Event.Definition;
 import io.tidewater.check.history.Event.Exchange;
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.KeyUse;
 import io.tidewater.check.history.Event.NamedRead;
 import io.tidewater.check.history.Event.NamedWrite;

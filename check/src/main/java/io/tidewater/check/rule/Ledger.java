@@ -108,7 +108,8 @@ final class Ledger {
 
     boolean hasSameRows(long[] one, long[] other) {
         return IntStream.range(0, partitions())
-                .allMatch(partition -> upTo(partition, one[partition], false).equals(upTo(partition, other[partition], false)));
+                .allMatch(partition ->
+                        upTo(partition, one[partition], false).equals(upTo(partition, other[partition], false)));
     }
 
     /** Of the rows that were <em>sent</em> in the batches up to this position. */

@@ -1,12 +1,12 @@
 package io.tidewater.check.rule;
 
-import io.tidewater.check.history.Selection.Shape;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event.Lookup;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Selection;
 import io.tidewater.check.history.Selection.Amounts;
+import io.tidewater.check.history.Selection.Shape;
 import io.tidewater.check.history.Via;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,8 +32,12 @@ final class LookupsExact implements Rule {
             for (int line = 0, rows = batch.rows(); line < rows; line++) {
                 rowsByMeter
                         .computeIfAbsent(batch.meterOf(line), _ -> new ArrayList<>())
-                        .add(new Row(batch.meterOf(line),
-                                placed.partition(), placed.first() + line, batch.amountOf(line), batch.secondOf(line)));
+                        .add(new Row(
+                                batch.meterOf(line),
+                                placed.partition(),
+                                placed.first() + line,
+                                batch.amountOf(line),
+                                batch.secondOf(line)));
             }
         }
     }
@@ -85,7 +89,11 @@ final class LookupsExact implements Rule {
             case TOTAL -> 1;
             case NEWEST -> Math.min(1, rows.size());
             case GROUP -> rows.stream().map(Row::meter).distinct().count();
-            case MINUTES -> rows.stream().map(row -> List.of(row.meter(), row.minuteStart())).distinct().count();
+            case MINUTES ->
+                rows.stream()
+                        .map(row -> List.of(row.meter(), row.minuteStart()))
+                        .distinct()
+                        .count();
         };
     }
 

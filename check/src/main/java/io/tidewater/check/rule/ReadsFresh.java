@@ -1,9 +1,9 @@
 package io.tidewater.check.rule;
 
 import io.tidewater.check.history.Call;
-import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Digest;
 import io.tidewater.check.history.Entry;
+import io.tidewater.check.history.Event.Increment;
 import io.tidewater.check.history.Event.Lookup;
 import io.tidewater.check.history.Event.Read;
 import io.tidewater.check.history.Event.Source;

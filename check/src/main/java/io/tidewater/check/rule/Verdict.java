@@ -72,7 +72,8 @@ public final class Verdict {
                 count(kindOf(exchange), failure == null ? successOf(exchange) : failure.code());
             }
             case Event.Fault fault -> count("faults", fault.name());
-            case Event.Counted counted -> counted.rises().forEach((name, rise) -> counters.merge(name, rise, Long::sum));
+            case Event.Counted counted ->
+                counted.rises().forEach((name, rise) -> counters.merge(name, rise, Long::sum));
             case Event.Finished _ -> finished = true;
             default -> {}
         }

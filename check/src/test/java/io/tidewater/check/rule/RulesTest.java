@@ -10,7 +10,6 @@ import static io.tidewater.check.rule.Story.position;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Batch;
 import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Call.Failure;
@@ -20,6 +19,7 @@ import io.tidewater.check.history.Event.Definition.Verb;
 import io.tidewater.check.history.Event.KeyUse.Action;
 import io.tidewater.check.history.Event.Naming.Change;
 import io.tidewater.check.history.Event.Source;
+import io.tidewater.check.history.Level;
 import io.tidewater.check.history.Placed;
 import io.tidewater.check.history.Receipt;
 import io.tidewater.check.history.Selection;
@@ -384,7 +384,12 @@ class RulesTest {
                 catches(
                         "LookupsExact",
                         "a view's group in two parts",
-                        story -> story.lookUp(minutes, A.position(), amountsOf(A), A.batch().rows() + 1).listed(A)),
+                        story -> story.lookUp(
+                                        minutes,
+                                        A.position(),
+                                        amountsOf(A),
+                                        A.batch().rows() + 1)
+                                .listed(A)),
                 catchesLookup("LookupsExact", "less than the cut", all, B.position(), amountsOf(A)),
                 catchesLookup("LookupsExact", "rows counted twice", all, B.position(), both.plus(amountsOf(B))),
                 catchesLookup("LookupsExact", "rows before the time bound", future, B.position(), both),
@@ -413,7 +418,10 @@ class RulesTest {
                                 .listed(A, B)),
                 allows(
                         "a replicated cut that a restore takes",
-                        story -> story.listed(A).restore().lostSince(REPLICATED, A.position()).listed()),
+                        story -> story.listed(A)
+                                .restore()
+                                .lostSince(REPLICATED, A.position())
+                                .listed()),
                 catchesSince(rule, "rows again", REPLICATED, B.position(), digestOf(false, A, B)),
                 catchesSince(rule, "rows passed over", REPLICATED, B.position(), Digest.EMPTY),
                 catchesSince(rule, "a cut that goes back", REPLICATED, 0, Digest.EMPTY),
@@ -425,7 +433,10 @@ class RulesTest {
                 catches(
                         rule,
                         "a durable follower that cannot go on",
-                        story -> story.listed(A).restore().lostSince(DURABLE, A.position()).listed(A)),
+                        story -> story.listed(A)
+                                .restore()
+                                .lostSince(DURABLE, A.position())
+                                .listed(A)),
                 catches(
                         rule,
                         "a lost cut that is read on from",
