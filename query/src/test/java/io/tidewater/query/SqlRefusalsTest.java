@@ -162,7 +162,7 @@ class SqlRefusalsTest {
             SELECT $1                                                              # 0 values were given
             SELECT lenght(note) FROM readings                                      # Did you mean "length"?
             FROM reading                                                           # Did you mean "readings"?
-            CREATE TABLE t (a SMALLINT)                                            # type must be BOOLEAN
+            CREATE TABLE t (a INTERVAL)                                            # type must be BOOLEAN
             CREATE TABLE t (a DECIMAL(39))                                         # type must be BOOLEAN
             CREATE TABLE t (a INT PRIMARY KEY)                                     # only constraint is NOT NULL
             CREATE TABLE t (a INT, A TEXT)                                         # two columns named A

@@ -83,7 +83,7 @@ public final class Course {
         if (remedy != null) {
             return remedy;
         }
-        if (!unread().equals(lastUnread)) {
+        if (lastUnread == null || !unread().equals(lastUnread)) {
             lastUnread = unread();
             // Stopping just short of the deadline leaves time to say which partition is missing.
             stallMillis = nowMillis + Math.min(MAX_STALL_MILLIS, (deadlineMillis - nowMillis) * 9 / 10);

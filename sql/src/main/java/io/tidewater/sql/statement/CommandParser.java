@@ -35,7 +35,7 @@ public final class CommandParser {
         if (sql.indexOf('\0') >= 0) {
             throw SqlErrors.at(sql.replace('\0', '?'), sql.indexOf('\0'), "SQL text cannot hold a NUL character");
         }
-        CaseCopies.check(sql);
+        Nesting.check(sql);
         return new CommandParser(sql).command();
     }
 

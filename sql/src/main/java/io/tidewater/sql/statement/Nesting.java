@@ -4,19 +4,24 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** DuckDB's parser copies the x of {@code CASE x WHEN ...} for each WHEN, so nesting those can exhaust memory at once. */
-final class CaseCopies {
+/**
+ * Refuses nesting that would exhaust the memory of DuckDB's parser, and so end other statements with it. The parser takes
+ * kilobytes for each open parenthesis, and copies the x of {@code CASE x WHEN ...} for each WHEN.
+ */
+final class Nesting {
     private static final long MAX_COPIED_TOKENS = 100_000;
+    private static final int MAX_OPEN_PARENTHESES = 2_000;
 
     /** An unfinished CASE. Its subject's size is unknown until its first WHEN. */
     private record Open(long start, long subjectTokens) {}
 
-    private CaseCopies() {}
+    private Nesting() {}
 
     static void check(String sql) {
         Deque<Open> open = new ArrayDeque<>();
         long written = 0;
         long copied = 0;
+        int depth = 0;
         for (Tokens tokens = new Tokens(sql); tokens.peek().kind() != Tokens.Kind.END; tokens.take()) {
             long position = written++ + copied;
             switch (open.isEmpty() && !tokens.keyword().equals("CASE") ? "" : tokens.keyword()) {
@@ -30,7 +35,11 @@ final class CaseCopies {
                 }
                 default -> {}
             }
-            if (copied > MAX_COPIED_TOKENS) {
+            Tokens.Token token = tokens.peek();
+            if (token.kind() == Tokens.Kind.SYMBOL) {
+                depth += token.text().equals("(") ? 1 : token.text().equals(")") ? -1 : 0;
+            }
+            if (copied > MAX_COPIED_TOKENS || depth > MAX_OPEN_PARENTHESES) {
                 throw SqlErrors.tooDeep();
             }
         }
