@@ -22,10 +22,13 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Takes bundles from neighbours. It answers the calls that are for this node, and relays the others. */
 final class Answerer {
     /** A child's bundle holds the calls of many queries, and a quick one should not wait for a slow one. */
-    private static final long CHILD_LINGER_MILLIS = 10;
+    private static final long CHILD_LINGER_MILLIS = 5;
 
-    /** A relay's holds those of one query, which usually needs them all. */
-    private static final long RELAY_LINGER_MILLIS = 50;
+    /**
+     * A relay's holds those of one query, which usually needs them all. It covers a link's pace and a round trip. Any longer,
+     * and the asker would take all the nodes behind this relay for late because one is.
+     */
+    private static final long RELAY_LINGER_MILLIS = 20;
 
     private record Route<C, P, R>(GroupMethod<C, P, R> method, Fanout.Handler<C, P, R> handler) {
         CompletableFuture<Answer> answer(Call call) {

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 final class Tree {
     static final Tree DIRECT = new Tree(List.of());
 
+    /** Times the square root of the nodes. A relay calls each of its own 100 times a second, and usually has a log too. */
+    private static final double RELAYS_PER_ROOT = 2.5;
+
     private final List<String> relays;
     private final Map<String, List<String>> relaysByTarget = new ConcurrentHashMap<>();
 
@@ -53,7 +56,7 @@ final class Tree {
                         .stream()
                         .map(Member::id)
                         .sorted(byWeightFor(""))
-                        .limit(Math.round(1.5 * Math.sqrt(size)))
+                        .limit(Math.round(RELAYS_PER_ROOT * Math.sqrt(size)))
                         .toList();
         return chosen.equals(relays) ? this : new Tree(chosen);
     }

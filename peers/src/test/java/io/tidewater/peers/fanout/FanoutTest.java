@@ -31,7 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Forty nodes on real sockets, nine of which relay. */
+/** Forty nodes on real sockets, sixteen of which relay. */
 class FanoutTest {
     private static final Codec<String> TEXT = Codec.of(String.class);
     private static final GroupMethod<String, String, String> ECHO = new GroupMethod<>(900, "echo", TEXT, TEXT, TEXT);
@@ -171,8 +171,8 @@ class FanoutTest {
                 membersOf(ids, id -> survives.test(id) ? Member.State.UP : Member.State.DOWN), Set.of(), 24);
         Map<String, Long> children = ids.stream()
                 .collect(Collectors.groupingBy(id -> before.relaysFor(id).getFirst(), Collectors.counting()));
-        assertThat(children).hasSize(47);
-        assertThat(children.values()).allMatch(count -> count < 40);
+        assertThat(children).hasSize(79);
+        assertThat(children.values()).allMatch(count -> count < 30);
         assertThat(ids).allMatch(id -> after.relaysFor(id).stream().allMatch(survives));
         assertThat(ids)
                 .filteredOn(id -> after.relaysFor(id)
