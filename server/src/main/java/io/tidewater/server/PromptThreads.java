@@ -86,9 +86,7 @@ public final class PromptThreads {
     private void consider(Path thread) {
         try {
             if (!watched.containsKey(thread)
-                    && PROMPT
-                            .matcher(Files.readString(thread.resolve("comm")))
-                            .matches()) {
+                    && PROMPT.matcher(Files.readString(thread.resolve("comm"))).matches()) {
                 watched.put(thread, new ThreadStanding(sample(thread)));
             }
         } catch (IOException _) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * work is done on one thread, which also has the sockets for it.
  */
 public final class MirrorService implements AutoCloseable {
-    private static final long FIND_MILLIS = 2_000;
+    private static final long FIND_MILLIS = 5_000;
 
     /** One branch stands for so many reads that its owner builds a root at once. */
     private static final int BRANCH_WEIGHT = 1_000;
@@ -31,6 +31,12 @@ public final class MirrorService implements AutoCloseable {
 
     /** With nobody left to ask, the general path is taken after this much more. */
     private static final long LAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /**
+     * Beyond this many nodes the general path cannot carry a mirror's reads, and sending them there when rounds are slow
+     * keeps the rounds slow. So they wait for their owners through a failover.
+     */
+    private static final int MAX_IMPATIENT_NODES = 24;
 
     /** One shard of a subject, as the cluster stood. */
     private static final class Shard {
@@ -68,12 +74,16 @@ public final class MirrorService implements AutoCloseable {
     /** Any thread may call. */
     public void find(Wanted wanted, int timeoutMillis, Found.Listener listener) {
         // The other half is for the general path.
-        long untilNanos =
-                System.nanoTime() + Math.min(Mirror.WAIT_NANOS, TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2));
-        loop.execute(() -> route(wanted, untilNanos, listener));
+        long spareNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis / 2);
+        loop.execute(() -> route(wanted, spareNanos, listener));
     }
 
-    private void route(Wanted wanted, long untilNanos, Found.Listener listener) {
+    private boolean isPatient() {
+        return sources.cluster().state().members().size() > MAX_IMPATIENT_NODES;
+    }
+
+    private void route(Wanted wanted, long spareNanos, Found.Listener listener) {
+        long untilNanos = System.nanoTime() + Math.min(Mirror.WAIT_NANOS, spareNanos);
         Placement placement = placementOf(wanted.topic());
         String self = sources.node().nodeId();
         List<String> roots = placement.whole().owners;
@@ -87,7 +97,7 @@ public final class MirrorService implements AutoCloseable {
         if (mirror instanceof BranchMirror) {
             mirror.find(wanted, untilNanos, found -> {
                 if (found == null) {
-                    new Errand(placement.whole(), wanted, listener, 1 - side).askNext();
+                    new Errand(placement.whole(), wanted, listener, 1 - side, spareNanos).askNext();
                 } else {
                     listener.accept(found);
                 }
@@ -101,7 +111,8 @@ public final class MirrorService implements AutoCloseable {
                             shard,
                             new Wanted(shard.topic, wanted.keys(), wanted.since()),
                             listener,
-                            ThreadLocalRandom.current().nextInt(2))
+                            ThreadLocalRandom.current().nextInt(2),
+                            spareNanos)
                     .askNext();
         }
     }
@@ -125,7 +136,7 @@ public final class MirrorService implements AutoCloseable {
         } else {
             mirror.find(
                     wanted,
-                    System.nanoTime() + Mirror.WAIT_NANOS,
+                    System.nanoTime() + (isPatient() ? TimeUnit.MILLISECONDS.toNanos(FIND_MILLIS) : Mirror.WAIT_NANOS),
                     found -> reply.complete(new MirrorProtocol.Reply(found, 0)));
         }
         return reply;
@@ -184,6 +195,7 @@ public final class MirrorService implements AutoCloseable {
         private final Wanted wanted;
         private final Found.Listener listener;
         private final int first;
+        private final long lastWaitNanos;
         private final long beganNanos = System.nanoTime();
         private int asked;
         private int refused;
@@ -191,7 +203,8 @@ public final class MirrorService implements AutoCloseable {
         private boolean done;
         private @Nullable Future<?> timer;
 
-        Errand(Shard shard, Wanted wanted, Found.Listener listener, int first) {
+        Errand(Shard shard, Wanted wanted, Found.Listener listener, int first, long spareNanos) {
+            this.lastWaitNanos = isPatient() ? spareNanos : LAST_WAIT_NANOS;
             this.first = first;
             this.shard = shard;
             this.wanted = wanted;
@@ -208,7 +221,7 @@ public final class MirrorService implements AutoCloseable {
             long lateNanos = Math.max(LEAST_LATE_NANOS, 2 * usualNanos);
             timer = loop.schedule(
                     this::askNext,
-                    asked < shard.owners.size() ? lateNanos : lateNanos + LAST_WAIT_NANOS,
+                    asked < shard.owners.size() ? lateNanos : lateNanos + lastWaitNanos,
                     TimeUnit.NANOSECONDS);
             sources.node()
                     .peers()

@@ -24,6 +24,8 @@ final class Rounds {
     /** A position that the node could not give. */
     static final long NOT_GIVEN = -1;
 
+    private static final int FEW_LEADERS = 8;
+
     /** A node, and the leader whose partitions it is asked for. It is that leader, or one of its followers. */
     record Source(String node, String leader) {}
 
@@ -92,6 +94,11 @@ final class Rounds {
     /** The questions to send now. Followers are asked too once their leader, or the round, is later than this. */
     List<Ask> due(List<Assignment> current, long nowNanos, long lateNanos) {
         arrange(current);
+        long awaited = byLeader.values().stream()
+                .filter(led -> Arrays.stream(led).anyMatch(open::get))
+                .count();
+        // When many are late the cluster is busy, and questions to their followers would make it busier.
+        long patienceNanos = awaited > Math.max(FEW_LEADERS, byLeader.size() / 16) ? 8 * lateNanos : lateNanos;
         List<Ask> asks = new ArrayList<>();
         byLeader.forEach((leader, led) -> {
             int[] wanted = only(led, open::get);
@@ -101,7 +108,7 @@ final class Rounds {
             Source own = new Source(leader, leader);
             long waitingSince = Math.min(beganNanos, askedAtNanos.getOrDefault(own, nowNanos));
             ask(own, wanted, nowNanos, asks);
-            if (nowNanos - waitingSince >= lateNanos) {
+            if (nowNanos - waitingSince >= patienceNanos) {
                 Arrays.stream(wanted)
                         .mapToObj(partition -> follower(current.get(partition)))
                         .distinct()

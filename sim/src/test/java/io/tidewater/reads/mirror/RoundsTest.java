@@ -51,6 +51,27 @@ class RoundsTest {
         assertThat(new Run(1).run(Set.of("b"))).isGreaterThan(3);
     }
 
+    @Test
+    void followersAreAskedLaterWhenManyLeadersAreLate() {
+        List<Assignment> assignments = IntStream.range(0, 40)
+                .mapToObj(index -> List.of("leader" + index, "follower" + index))
+                .map(replicas -> new Assignment(1, replicas.getFirst(), 1, replicas, replicas))
+                .toList();
+        Rounds rounds = new Rounds(new long[assignments.size()]);
+        rounds.begin(0);
+        List<Rounds.Ask> ofLeaders = rounds.due(assignments, 0, 10);
+        assertThat(rounds.due(assignments, 10, 10)).isEmpty();
+
+        ofLeaders.stream().skip(2).forEach(ask -> rounds.take(ask, new Rounds.Answer(ask.after(), true, new byte[0])));
+        assertThat(rounds.due(assignments, 10, 10))
+                .extracting(ask -> ask.source().node())
+                .containsExactly("follower0", "follower1");
+
+        Rounds stuck = new Rounds(new long[assignments.size()]);
+        stuck.begin(0);
+        assertThat(stuck.due(assignments, 80, 10)).hasSize(2 * assignments.size());
+    }
+
     private static final class Run {
         private final long seed;
         private final Random random;
