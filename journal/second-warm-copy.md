@@ -6,7 +6,7 @@ on a one-row table of its own waited behind them.
 
 ## Where the second copy comes from
 
-Only the last was built. The others were reasoned about.
+Only the last two were built. The others were reasoned about.
 
 | Option | Why not |
 |---|---|
@@ -14,7 +14,8 @@ Only the last was built. The others were reasoned about.
 | A second node fetches each new file from the store | It doubles the store's traffic, and is slowest just when it is needed |
 | Send every written file to a second node | The burst writes some 100 MB/s. At the 4 to 6 CPU-s per GB that [filling the cache](file-cache.md) cost, that is half a core, mostly for files that no query opens |
 | Copy only once the store is slow | It is too late if the store slows and the node dies together |
-| **Copy what queries read: paced, and without limit while the store is slow** | Chosen |
+| Copy only what queries have read | Mirrors answered the lookups, so no file was read until the kill sent some to the files. See below |
+| **Copy at a fixed pace, first what queries have read, and those without limit while the store is slow** | Chosen |
 
 The copy goes to the node that scans already turned to when a writer was down, so planning did not change. Views choose among all
 nodes and hedges choose by their first file, so those can land elsewhere. Hence any miss first asks the two nodes that rank highest for
@@ -24,7 +25,7 @@ Lending has a trap. A reader that finds a damaged page drops its copy and tries 
 So a lender checks its blocks first, and a node that has dropped an object goes to the store for it.
 
 **What it leaves open.** At the burst's rate the pace of 4 MB/s covers the small files only, until the store has been slow for a while.
-A table that nobody has read has no copies.
+Files that only a mirror's loss would make queries read then have no copies.
 
 ## Places
 
@@ -49,3 +50,13 @@ started again after 10 more. Each figure is the worst p99 of any 5 s from the ki
 The later rows also have this release's other changes, among them views that no longer remake a lost leader's pieces. Copies and shares
 were not measured apart. Without mirrors, a few view reads took about one round trip to the store, at the kill and after the restart. We did not find
 out for what.
+
+## Two mistakes that a larger machine showed
+
+These runs had 32 idle cores, and copied only what had been read.
+
+With 200,000 rows, 60 lookups and 60 view reads a second, every 5 s had a p99 under 0.8 s but one: at the kill, lookups had 19.9 s, with a median of 4 ms.
+We take those for lookups that fell from their mirror to files which no query had opened. Unread files are now copied too.
+
+The store first counted as slow for 30 s after any request had taken a second. Large uploads do that, so two bursts of 90 s copied 4.6 and 12.7 GB, where the
+pace allows 1.5. It now takes four slow answers in a row. Neither change has been measured on that machine.

@@ -38,3 +38,37 @@ Three kinds of lookup still went to DuckDB, now in another process:
 | Many callers with one new statement | Each parsed and planned it | One does, and the others wait |
 | Literal SQL | Parsed and planned for each value | Shares a plan, if Java alone can read every literal as a filter. Elsewhere a parameter might not act quite as its literal, so the text runs as written |
 | The latest rows of a key | All of the key's pages were read, and each node ran a statement | Java keeps the best values so far, and reads files best first. In the test, 3 files of 8 |
+
+A lookup also copied every wanted column for 2,048 hot rows to pick one, and now loads the others only for rows with its key. None of these changes was timed by itself.
+
+## The burst's tail
+
+One run of 65 s on 32 idle cores, without real-time priority, had a write-to-answer p99 of 149 ms, and an ack p99 of 100. A second run fell behind in its writes, with
+an ack p99 of 5.6 s, on a host that kept its cores waiting more.
+
+| Longest wait of lookups over 50 ms, in 60 s | First run | Second |
+|---|---|---|
+| The cut | 96 | 1,650 |
+| Messages | 14 | 60 |
+| The key index | 8 | 21 |
+| Cached files, hot rows, the list of files, planning | 0 | 8 |
+| The store | 0 | 0 |
+
+We had expected merged files coming back from the store, and found none. No collector pause was over 38 ms. So most of the tail is the write's own, and nearly all the
+rest is the cut. The likely reason, from reading: a leader whose appends are 8 ms old must hear its [followers](followers-vouch.md) before it gives one, and
+so waits for the threads that wait for the disk. Taking the cut and the rows in one trip would not help with that, and was not built.
+
+## Whether the rollup caches pay
+
+We counted the rows that scans read for each of ten aggregates a second over the last 10 s, beside 40,000 new rows a second on three nodes.
+
+| Caches | Rows for each query |
+|---|---|
+| All three | 12,100 |
+| Without the coordinator's | 19,700 |
+| Without the workers' of hot ranges | 12,300 |
+| Without the workers' of files | 13,200 |
+| None | 337,000 |
+
+We had hoped to delete the workers'. On three nodes they add little to the coordinator's. But that one lasts 3 s, so it misses when a large cluster spreads the
+question over many coordinators, and the second row shows that the workers' then save 94%. All three stay.

@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that a node has lately written or holds for their writer, and which of its own to copy next. Only those that a
- * query has read are copied. It does no I/O and reads no clock. Any thread may call.
+ * The objects that a node has lately written or holds for their writer, and which of its own to copy next. Those that a
+ * query has read come first. It does no I/O and reads no clock. Any thread may call.
  */
 final class RecentObjects {
     static final long RECENT_MILLIS = TimeUnit.MINUTES.toMillis(30);
@@ -18,6 +18,10 @@ final class RecentObjects {
     static final long PACED_BYTES_PER_MILLI = 4_000;
 
     static final long MAX_CREDIT_BYTES = 128 << 20;
+    /** Many files are merged away within this time. */
+    static final long UNREAD_DELAY_MILLIS = 2_000;
+
+    private static final long RETRY_MILLIS = 10_000;
     private static final int MAX_OBJECTS = 4_096;
 
     record Copy(String key, long sizeBytes, String twin) {}
@@ -28,6 +32,7 @@ final class RecentObjects {
         final long sinceMillis;
         final boolean own;
         boolean read;
+        long dueMillis;
 
         @Nullable
         String twin;
@@ -37,10 +42,11 @@ final class RecentObjects {
             this.sizeBytes = sizeBytes;
             this.sinceMillis = sinceMillis;
             this.own = own;
+            this.dueMillis = sinceMillis + UNREAD_DELAY_MILLIS;
         }
 
         boolean wantsCopy() {
-            return own && read && twin == null;
+            return own && twin == null;
         }
     }
 
@@ -73,6 +79,7 @@ final class RecentObjects {
             return false;
         }
         entry.read = true;
+        entry.dueMillis = entry.sinceMillis;
         return entry.wantsCopy();
     }
 
@@ -112,11 +119,12 @@ final class RecentObjects {
         creditBytes = Math.min(MAX_CREDIT_BYTES, creditBytes + (nowMillis - creditedMillis) * PACED_BYTES_PER_MILLI);
         creditedMillis = nowMillis;
         Entry smallest = entries.values().stream()
-                .filter(Entry::wantsCopy)
-                .min(Comparator.comparingLong(entry -> entry.sizeBytes))
+                .filter(entry -> entry.wantsCopy() && nowMillis >= entry.dueMillis)
+                .filter(entry -> entry.sizeBytes <= creditBytes || (storeIsSlow && entry.read))
+                .min(Comparator.comparing((Entry entry) -> !entry.read).thenComparingLong(entry -> entry.sizeBytes))
                 .orElse(null);
         String twin = smallest == null ? null : twinOf(smallest.key);
-        if (smallest == null || twin == null || (!storeIsSlow && smallest.sizeBytes > creditBytes)) {
+        if (smallest == null || twin == null) {
             return null;
         }
         creditBytes = Math.max(0, creditBytes - smallest.sizeBytes);
@@ -132,11 +140,10 @@ final class RecentObjects {
         return entry != null;
     }
 
-    /** It is tried again once another query has read it. */
-    synchronized void failed(Copy copy) {
+    synchronized void failed(Copy copy, long nowMillis) {
         Entry entry = entries.get(copy.key());
         if (entry != null) {
-            entry.read = false;
+            entry.dueMillis = nowMillis + RETRY_MILLIS;
         }
     }
 

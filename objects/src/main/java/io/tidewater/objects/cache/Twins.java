@@ -109,6 +109,7 @@ final class Twins implements AutoCloseable {
 
     void noteWritten(String key, long sizeBytes) {
         recent.add(key, sizeBytes, true, Deadline.nowMillis());
+        copying.wakeAfter(RecentObjects.UNREAD_DELAY_MILLIS);
     }
 
     void noteRead(String key) {
@@ -173,7 +174,7 @@ final class Twins implements AutoCloseable {
             return 0;
         } catch (TidewaterException e) {
             LOG.debug("Node {} took no copy of {}", copy.twin(), copy.key(), e);
-            recent.failed(copy);
+            recent.failed(copy, Deadline.nowMillis());
             return PACE_MILLIS;
         }
     }

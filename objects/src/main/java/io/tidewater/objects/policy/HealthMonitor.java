@@ -32,6 +32,10 @@ final class HealthMonitor {
         return down;
     }
 
+    synchronized void timed(long millis) {
+        health.timed(millis);
+    }
+
     synchronized boolean isSlow() {
         return health.isSlow(System.nanoTime());
     }

@@ -14,9 +14,11 @@ final class StoreHealth {
     private static final long FAILING_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-    private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long SLOW_MILLIS = 1_000;
+    /** A healthy store has the odd slow request, and a large upload takes long in any case. */
+    private static final int SLOW_IN_A_ROW = 4;
 
-    private boolean everDoubted;
+    private int slowInARow;
     private boolean inDoubt;
     private long doubtSinceNanos;
     private long heardNanos;
@@ -30,7 +32,6 @@ final class StoreHealth {
     void stalled(long nowNanos) {
         if (!inDoubt) {
             inDoubt = true;
-            everDoubted = true;
             doubtSinceNanos = nowNanos;
             heardNanos = nowNanos;
         }
@@ -52,9 +53,12 @@ final class StoreHealth {
         return inDoubt;
     }
 
-    /** Whether it is in doubt, or has lately come into doubt. */
+    void timed(long millis) {
+        slowInARow = millis < SLOW_MILLIS ? 0 : Math.min(SLOW_IN_A_ROW, slowInARow + 1);
+    }
+
     boolean isSlow(long nowNanos) {
-        return inDoubt || (everDoubted && nowNanos - doubtSinceNanos < SLOW_NANOS);
+        return slowInARow == SLOW_IN_A_ROW || isDown(nowNanos);
     }
 
     boolean isDown(long nowNanos) {

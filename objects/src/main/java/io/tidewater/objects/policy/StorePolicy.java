@@ -197,9 +197,11 @@ public final class StorePolicy implements AutoCloseable {
                 }
             }
             T answer = firstAnswer(first, finished, sent.size(), patience, read);
+            long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
             if (hedging != null) {
-                hedging.record(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                hedging.record(millis);
             }
+            health.timed(millis);
             health.answered();
             gate.adjust(RequestWindow::succeeded);
             return answer;

@@ -85,6 +85,7 @@ class TwinsTest {
 
     @Test
     void damagedBytesAreNotLent() throws IOException {
+        caches.get("a").twins().setOthers(List.of());
         try (FileCache.Lease lease =
                         caches.get("a").at(ObjectStore.Priority.BACKGROUND).open(KEY, content.length, soon());
                 RandomAccessFile file = new RandomAccessFile(lease.path().toFile(), "rw")) {
@@ -114,6 +115,8 @@ class TwinsTest {
         assertThat(copyNext(recent, false, 0)).isEqualTo("small");
         assertThat(recent.next(false, 9)).isNull();
         assertThat(copyNext(recent, false, 10)).isEqualTo("large");
+        assertThat(recent.next(false, RecentObjects.UNREAD_DELAY_MILLIS - 1)).isNull();
+        assertThat(copyNext(recent, false, 60_000)).isEqualTo("unread");
         assertThat(recent.next(false, 60_000)).isNull();
         assertThat(copyNext(recent, true, 60_000)).isEqualTo("huge");
         assertThat(recent.hasWork()).isFalse();

@@ -64,7 +64,7 @@ public interface ObjectStore {
     /** Whether recent requests have all failed. It clears by itself when the store is back. */
     boolean isKnownDown();
 
-    /** Whether a request has lately failed or taken over a second. */
+    /** Whether it is down, or its last few answers each took over a second. */
     default boolean isSlow() {
         return isKnownDown();
     }
