@@ -36,3 +36,8 @@ I first took the 8.3 s for a read that waited for a cut-off leader. But in that 
 leaderships after a second. What fits is a read that the client had *sent to* that node, which retried until its deadline and passed every
 check for signs of life. Followers cannot help there. Such a node now gives up after 1.2 s if no other node and no controller has answered, and the Java
 client then avoids it. That fault was not run again.
+
+## What it may cost
+
+Asking a follower needs no fsync, but it does need the leader's and a follower's log threads. In one burst, 96 of 118 lookups over 50 ms had waited for
+their cut. Stalls of those threads are the suspect; no comparison was run. Longer ages would make it rarer, and a late leader's reads slower by as much.

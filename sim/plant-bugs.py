@@ -30,7 +30,7 @@ LOG_BUGS = {
     "lease-runs-from-answer": ("ReplicaLink", "pong.sentMillis() + Timing.LEASE", "local.now() + Timing.LEASE"),
     "lease-outlives-fence": ("Partition", "leader.endSession();", ""),
     "watermark-without-lease": ("Proofs", "&& leadership.leaseUntilMillis() > now", ""),
-    "position-without-lease": ("Replica", "held.holdsAt(clock.getAsLong())", "true"),
+    "position-without-lease": ("HotReader", "|| !lease.holdsAt(nowMillis)", ""),
     "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
     "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),
