@@ -59,4 +59,5 @@ With 200,000 rows, 60 lookups and 60 view reads a second, every 5 s had a p99 un
 We take those for lookups that fell from their mirror to files which no query had opened. Unread files are now copied too.
 
 The store first counted as slow for 30 s after any request had taken a second. Large uploads do that, so two bursts of 90 s copied 4.6 and 12.7 GB, where the
-pace allows 1.5. It now takes four slow answers in a row. Neither change has been measured on that machine.
+pace allows 1.5. It now takes four slow answers in a row. Neither change has been measured on that machine. On the four shared cores, with 100,000 rows, 60 lookups and 30 view
+reads a second, the worst p99 from the kill on was then 0.9 s.
