@@ -9,15 +9,15 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class FailuresTest {
-    private static final TidewaterException BAD_CAST = new TidewaterException(ErrorCode.INVALID_SQL, "bad\nSELECT");
-    private static final TidewaterException NO_MEMORY = new TidewaterException(ErrorCode.TOO_LARGE, "out of memory");
+    private final TidewaterException badCast = new TidewaterException(ErrorCode.INVALID_SQL, "bad\nSELECT");
+    private final TidewaterException noMemory = new TidewaterException(ErrorCode.TOO_LARGE, "out of memory");
 
     private final Failures failures = new Failures();
 
     @Test
     void aBadRowHoldsBackOnlyItsPartition() {
-        failures.add(3, BAD_CAST, 0);
-        failures.add(4, NO_MEMORY, 0);
+        failures.add(3, badCast, 0);
+        failures.add(4, noMemory, 0);
         assertThat(failures.has(5)).isFalse();
         assertThat(failures.isDue(3, Failures.RETRY_MILLIS - 1)).isFalse();
         assertThat(failures.isDue(3, Failures.RETRY_MILLIS)).isTrue();
@@ -30,7 +30,7 @@ class FailuresTest {
         for (long now = 0; now < TimeUnit.HOURS.toMillis(1); now += 100) {
             for (int partition = 0; partition < 100; partition++) {
                 if (failures.isDue(partition, now)) {
-                    failures.add(partition, NO_MEMORY, now);
+                    failures.add(partition, noMemory, now);
                     tries++;
                 }
             }
