@@ -41,3 +41,9 @@ client then avoids it. That fault was not run again.
 
 Asking a follower needs no fsync, but it does need the leader's and a follower's log threads. In one burst, 96 of 118 lookups over 50 ms had waited for
 their cut. Stalls of those threads are the suspect; no comparison was run. Longer ages would make it rarer, and a late leader's reads slower by as much.
+
+## From 10 ms to 25
+
+In a burst on three nodes that share a disk, 96 of the 118 lookups over 50 ms had waited for their cut. Commits often take more than 8 ms there, and each
+such cut needed the log threads of two nodes. The times are now 25 and 22 ms, which leaves only real stalls in doubt and makes a reader wait 15 ms longer for a leader that is paused.
+The change was not timed by itself. Answering the leader's inquiry off the log's thread would remove the wait altogether, and is not built.

@@ -17,10 +17,10 @@ public final class Timing {
     static final long LEASE_USED_MILLIS = 570;
 
     /** How long a follower has had a record before it vouches for it. */
-    static final long VOUCHED_AGE_MILLIS = 10;
+    static final long VOUCHED_AGE_MILLIS = 25;
 
     /** How long after an append a leader relies on that. The difference allows for rounding and for clocks' rates. */
-    static final long UNVOUCHED_MILLIS = 8;
+    static final long UNVOUCHED_MILLIS = 22;
 
     /**
      * How long followers stand in for a silent leader. Both might be cut off together, and the cluster go on without
