@@ -143,6 +143,28 @@ class LogPartTest {
         assertDamageIsFoundBy(() -> cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(1))));
     }
 
+    @Test
+    void aBacklogInOnePartitionLeavesRoomInAStepForTheNext() {
+        try (LoopbackCluster two =
+                new LoopbackCluster(folder.resolve("two"), 2, Map.of("hot.max_bytes", "4MiB"), _ -> "a")) {
+            for (int batch = 0; batch <= 20; batch++) {
+                two.log("a")
+                        .logs()
+                        .append(new WriteRequest(
+                                TABLE, batch / 20, "", 0, 0, Level.REPLICATED, 30_000, Batches.counting(0, ROWS)))
+                        .join();
+            }
+            PositionRanges all = PositionRanges.upTo(new long[] {at(20 * ROWS), at(ROWS)});
+
+            try (HotRows step = two.log("a")
+                    .hotTier()
+                    .pin(TABLE, all, 8L * Batches.counting(0, ROWS).sizeBytes())) {
+                assertThat(step.covered().contains(0, at(20 * ROWS))).isFalse();
+                assertThat(step.covered().contains(1, at(ROWS))).isTrue();
+            }
+        }
+    }
+
     private void assertDamageIsFoundBy(Runnable read) throws IOException {
         write("a", 0).join();
         try (Stream<Path> files = Files.list(folder.resolve("a/log"))) {

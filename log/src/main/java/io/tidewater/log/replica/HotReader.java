@@ -60,7 +60,9 @@ public final class HotReader {
                 from = replica.index.mark(replica.index.lastThroughPosition(after));
             }
             if (after < wanted.through(range)) {
-                Taken part = take(replica, from, wanted.through(range), leftBytes, rows);
+                // A partition with a backlog leaves half for the later ones, so that it delays only itself.
+                long shareBytes = range == wanted.size() - 1 ? leftBytes : leftBytes / 2;
+                Taken part = take(replica, from, wanted.through(range), shareBytes, rows);
                 part.records().forEach(record -> wal.verifyUnlessJustDone(record.segment(), record.location()));
                 rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
                 leftBytes -= part.bytes();
