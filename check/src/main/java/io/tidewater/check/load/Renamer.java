@@ -124,7 +124,7 @@ final class Renamer {
             }
             default -> {
                 tables.remove(table);
-                define(Change.DROP, name, null, null, "DROP TABLE " + name);
+                define(Change.DROP, name, null, null, "DROP TABLE " + name + (random.nextBoolean() ? " PURGE" : ""));
                 create(name);
             }
         }

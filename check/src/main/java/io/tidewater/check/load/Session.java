@@ -147,7 +147,7 @@ final class Session {
         if (table != null
                 && define(
                                 random,
-                                "DROP TABLE IF EXISTS " + table,
+                                "DROP TABLE IF EXISTS " + table + " PURGE",
                                 call -> new Naming(call, Naming.Change.DROP, table, null, null))
                         .call()
                         .succeeded()) {
