@@ -125,7 +125,7 @@ abstract sealed class Mirror permits RootMirror, BranchMirror {
         return Math.clamp(
                 3 * usualNanos,
                 TimeUnit.MILLISECONDS.toNanos(10),
-                TimeUnit.MILLISECONDS.toNanos(this instanceof RootMirror ? 50 : 250));
+                TimeUnit.MILLISECONDS.toNanos(this instanceof RootMirror ? 40 : 250));
     }
 
     final void giveUp(Predicate<Waiter> which) {

@@ -26,6 +26,7 @@ final class PullServer {
     /** Reading this much holds up the thread's other work for a millisecond or two. */
     private static final long STEP_BYTES = 2 << 20;
 
+    private static final int MAX_STEPS_FOR_SHARD = 8;
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
@@ -47,30 +48,33 @@ final class PullServer {
         CompletableFuture<long[]> proof = part.leader().equals(sources.node().nodeId())
                 ? sources.logs().provePositions(tableId)
                 : sources.logs().provePositionsFor(tableId, part.leader());
-        return onLoop(proof).thenCompose(proved -> {
-            requireSameTable(pull);
-            List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
-            long[] through = new long[part.partitions().length];
-            for (int index = 0; index < through.length; index++) {
-                int partition = part.partitions()[index];
-                long after = part.after()[index];
-                long position = partition < proved.length ? proved[partition] : Rounds.NOT_GIVEN;
-                // An operator's recovery can lose replicated rows, and only the leader knows where an epoch ended.
-                if (position != Rounds.NOT_GIVEN
-                        && after != Position.NONE
-                        && Position.epoch(after) != Position.epoch(position)) {
-                    if (part.leader().equals(sources.node().nodeId()) && after < position) {
-                        ofEarlierEpochs.add(new Token.Mark(tableId, partition, after));
-                    } else {
-                        position = Rounds.NOT_GIVEN;
+        return proof.thenComposeAsync(
+                proved -> {
+                    requireSameTable(pull);
+                    List<Token.Mark> ofEarlierEpochs = new ArrayList<>();
+                    long[] through = new long[part.partitions().length];
+                    for (int index = 0; index < through.length; index++) {
+                        int partition = part.partitions()[index];
+                        long after = part.after()[index];
+                        long position = partition < proved.length ? proved[partition] : Rounds.NOT_GIVEN;
+                        // An operator's recovery can lose replicated rows, and only the leader knows where an epoch
+                        // ended.
+                        if (position != Rounds.NOT_GIVEN
+                                && after != Position.NONE
+                                && Position.epoch(after) != Position.epoch(position)) {
+                            if (part.leader().equals(sources.node().nodeId()) && after < position) {
+                                ofEarlierEpochs.add(new Token.Mark(tableId, partition, after));
+                            } else {
+                                position = Rounds.NOT_GIVEN;
+                            }
+                        }
+                        through[index] = position == Rounds.NOT_GIVEN ? position : Math.max(position, after);
                     }
-                }
-                through[index] = position == Rounds.NOT_GIVEN ? position : Math.max(position, after);
-            }
-            return onLoop(sources.logs()
-                            .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS)))
-                    .thenApply(_ -> read(pull, part, through));
-        });
+                    return sources.logs()
+                            .await(ofEarlierEpochs, Level.REPLICATED, Deadline.afterMillis(SURVIVAL_MILLIS))
+                            .thenApplyAsync(_ -> read(pull, part, through), this::runOnLoop);
+                },
+                this::runOnLoop);
     }
 
     /** It is asked after the positions are known, so no row up to them has a later schema. */
@@ -95,7 +99,10 @@ final class PullServer {
         if (wanted.isEmpty()) {
             return new Rounds.Answer(through, true, NO_ENTRIES);
         }
-        try (HotRows rows = sources.hotTier().pin(pull.topic().subject.tableId(), wanted, STEP_BYTES)) {
+        Subject subject = pull.topic().subject;
+        // Most rows are of other shards and cost little, and a shard that is seldom read should not need several trips.
+        long stepBytes = STEP_BYTES * Math.min(subject.shardCount(), MAX_STEPS_FOR_SHARD);
+        try (HotRows rows = sources.hotTier().pin(subject.tableId(), wanted, stepBytes)) {
             PositionRanges covered = rows.covered();
             int range = 0;
             for (int index = 0; index < through.length; index++) {
@@ -114,7 +121,12 @@ final class PullServer {
         }
     }
 
-    private <T> CompletableFuture<T> onLoop(CompletableFuture<T> result) {
-        return result.isDone() && loop.inEventLoop() ? result : result.thenApplyAsync(value -> value, loop);
+    /** Relayed pulls come on another thread. */
+    private void runOnLoop(Runnable work) {
+        if (loop.inEventLoop()) {
+            work.run();
+        } else {
+            loop.execute(work);
+        }
     }
 }

@@ -1,0 +1,55 @@
+package io.tidewater.reads.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.DefaultEventLoop;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class PullServerTest {
+    @Test
+    @SuppressWarnings("NullAway") // The pull ends before it needs the other parts.
+    void aPullFromAnotherThreadRunsOnTheLoopEvenIfTheLoopIsQuickerThanTheCaller() {
+        EventExecutor loop = new DefaultEventLoop() {
+            @Override
+            public void execute(Runnable work) {
+                CompletableFuture.runAsync(work, super::execute).join();
+            }
+        };
+        CompletableFuture<Boolean> wasOnLoop = new CompletableFuture<>();
+        Cluster cluster = answering(Cluster.class, () -> {
+            wasOnLoop.complete(loop.inEventLoop());
+            return ClusterState.UNKNOWN;
+        });
+        PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
+        NodeContext node = new NodeContext("n1", 1, null, 1, 0, null, null, null, null);
+        Topic topic =
+                Topic.of(new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
+        try {
+            assertThat(new PullServer(new Sources(node, cluster, logs, null, null, null), loop)
+                            .pull(
+                                    new MirrorProtocol.Pull(topic, 1, Subject.ALWAYS),
+                                    new MirrorProtocol.Part("n1", new int[1], new long[1])))
+                    .isCompletedExceptionally();
+            assertThat(wasOnLoop).isCompletedWithValue(true);
+        } finally {
+            loop.shutdownGracefully();
+        }
+    }
+
+    private static <T> T answering(Class<T> type, Supplier<Object> answer) {
+        return type.cast(
+                Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (_, _, _) -> answer.get()));
+    }
+}
