@@ -32,3 +32,27 @@ An idle table's sealer now sleeps, and its upkeep backs off to once a minute. Th
 
 Two upkeep tests had taken 34 s each. They did not in five more runs, so the cause is from reading. A merge may leave exactly one fresh file behind,
 which waited 30 s to be given its day, and the group then 3 s to be tidied. That wait is now two seal intervals.
+
+## Against 0.2.0
+
+The burst on an idle machine with 32 cores, alternately, with 20 s of warm-up and only 16 s measured. So the nodes were still compiling, and
+these figures are far below those of five minutes. The newer commit, `d22e7071`, also has the mirrors and much else. Every answer was right.
+
+| Three runs each | 0.2.0 | `d22e7071` |
+|---|---|---|
+| Rows for each CPU-second | 293,000; 302,000; 331,000 | 266,000; 343,000; 330,000 |
+| Socket threads, cores | 2.26; 2.17; 2.16 | 2.14; 1.84; 1.85 |
+| Log threads | 2.21; 2.08; 2.00 | 2.51; 1.87; 1.75 |
+| Sealing | 1.12; 0.87; 0.93 | 0.94; 0.75; 0.74 |
+| Optimizing compiler | 0.78; 0.68; 0.84 | 1.32; 0.97; 0.95 |
+| Collector | 0.29; 0.21; 0.20 | 0.46; 0.42; 0.37 |
+| Ack p50, ms | 10.6; 8.8; 7.6 | 40.7; 8.4; 8.5 |
+| Write-to-answer p99, ms | 276; 352; 404 | 500; 152; 554 |
+| Durable ack p99, ms | 1,020; 1,048; 1,148 | 1,343; 1,046; 1,120 |
+
+The median is 9% higher but inside the old range, so **no gain in the total is shown**. In two runs of three the row path took about 0.7 cores less,
+and compiling, collecting and the engine's process took most of that back. The first run was the worst of all six.
+
+**An open question.** One run of 75 s, just before these changes, fell to 2.3M rows a second with acknowledgments of 30 s, while the nodes used only 7 cores.
+It followed a run of 0.2.0 that had written 107 GB to the same disk and held the rate, at 373,000. Its sync threads were nearly idle and its merges
+took twice as long, which points at the disk. But a cause in the product was not ruled out.
