@@ -30,7 +30,7 @@ An idle table's sealer now sleeps, and its upkeep backs off to once a minute. Th
 
 ## A stall in the tests
 
-Two upkeep tests had taken 34 s each. They did not in five more runs, so the cause is from reading. A merge may leave exactly one fresh file behind,
+Two upkeep tests had taken 34 s each. They did not in two more runs, so the cause is from reading. A merge may leave exactly one fresh file behind,
 which waited 30 s to be given its day, and the group then 3 s to be tidied. That wait is now two seal intervals.
 
 ## Against 0.2.0
