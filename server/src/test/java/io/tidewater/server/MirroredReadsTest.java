@@ -99,9 +99,10 @@ class MirroredReadsTest {
         client.query("ALTER TABLE %s SET (retention = '1h')".formatted(table));
         client.whenReached("durable", List.of(write.get())).join();
         InProcessCluster.eventually(
-                () -> cluster.sql(0, "SELECT count(*) FROM %s WHERE ts < now() - INTERVAL 2 DAY".formatted(table))
-                                .at("/rows/0/0")
-                                .asInt()
+                () -> client.query("SELECT count(*) FROM %s WHERE ts < now() - INTERVAL 2 DAY".formatted(table))
+                                .toList()
+                                .getFirst()
+                                .getLong(0)
                         == 0);
         for (int key = 0; key < KEYS; key++) {
             compare(read.apply(key), null);
