@@ -39,7 +39,7 @@ Both set-ups took 1.5M rows/s from 10,020 producers, and no write failed in eith
 
 The set-ups differ, so the gap is no measure of the changes. Both targets are still missed. In the 5 s around a kill on
 the one machine, the p99 of acknowledgments was 1.1 s. A third kill there fell in the warm-up, and was not measured.
-[The manual](../docs/deployment.md#faults) has the commands.
+[The runs](runs-separate-machines.md#faults) have the commands.
 
 ## Planned moves
 

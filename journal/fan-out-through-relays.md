@@ -18,7 +18,7 @@ included, and a Smile record about as much again while the code is cold. Finding
 | Bloom filters of each node's keys, to skip it | Reasoned only. A filter must be as new as the cut, so fetching it is the call that it would save |
 | The cut and the lookup in one trip | Not built. It would save one wait of about 25 ms, but the tail comes from the slowest of all leaders, which either design must hear |
 
-The counts for direct and relayed calls are in `docs/large-clusters.md`.
+The counts for direct and relayed calls are in [the runs](runs-separate-machines.md#what-reads-cost-a-node).
 
 **A relay that fails** is left after 400 ms. A quicker hedge gains nothing: the tail is in the leaders, and only a leader can give its
 part of a cut. The repeat can run a task twice, and two runs may order their rows differently, so pages are asked of a run and not of a task.

@@ -43,4 +43,4 @@ the next level too. Five or so saturated nodes then held up all 300. So ingest n
 
 Membership was the easy part: 1,000 nodes joined in 23 s, and the controller's leader used half a core. The reads took seconds with the mean machine at 40%.
 To reach the number I had put two nodes on each of 17 machines, and those were saturated throughout. That was a mistake in a system that waits for its slowest
-node: 983 nodes would have told more. [The figures](../docs/large-clusters.md#1000-nodes) are therefore no measure of what a warm, even cluster of that size does.
+node: 983 nodes would have told more. [The figures](runs-separate-machines.md#1000-nodes) are therefore no measure of what a warm, even cluster of that size does.

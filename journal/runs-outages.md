@@ -1,7 +1,7 @@
 # Runs: store outages and overload, up to release 0.2.0
 
 
-The machines and their caveats are those of [the deployment page](../docs/deployment.md#measurements). The load was `bench bulk
+The machines and their caveats are those of [the other runs](runs-separate-machines.md#the-machines). The load was `bench bulk
 --warmup 20 --give-up 10`: 4M rows/s of plain batches into one table, with two key lookups a second and no views. For 20
 minutes the stores passed 22.5 MB/s in all, a third of what that rate needs, and had these faults besides:
 

@@ -1,0 +1,1 @@
+# Runs: large clusters, at release 0.3.0
