@@ -60,7 +60,7 @@ On nine nodes of one machine, pausing an owner that also led partitions, for 300
 - **A data race, found only on 300 machines.** `thenApplyAsync(value -> value, loop).thenCompose(f)` runs `f` on the caller if the loop has already finished. Direct pulls come on the loop, so nothing showed. Relayed
   ones come on another thread and shared a buffer, and six mirrors got corrupt entries.
 - **A follower's schema proves nothing.** A leader refuses a pull under an older schema than its own, and we let followers apply the same test. But a follower can hold rows of a widened column before it hears of the
-  `ALTER`, and a mirror would have kept four of their eight bytes. The independent check found that by reading. Log messages now carry the sender's version of the cluster's state, and a follower that is behind does not vouch.
+  `ALTER`, and a mirror would have kept four of their eight bytes. That was found by reading the code. Log messages now carry the sender's version of the cluster's state, and a follower that is behind does not vouch.
 - **Hedging fed overload.** Asking followers at twice the usual time made 3.6 such questions in each round on 48 busy machines, and 38 after the loss of a zone. It is now three times, and far later when many leaders are late.
 - We expected new and cold nodes to be the easy case. With 256 readers at once they answered 99 a second for 8 s, because all parsed and planned the same statement. One now plans while the others wait.
 

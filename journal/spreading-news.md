@@ -25,7 +25,7 @@ A third was in the clients. Each route listed every node, and the client compare
 times a second during a failover. Routes now have versions, and "no news" is a few bytes. That one was found by reading,
 and is not measured.
 
-**Measured.** The tables are in [the controller's page](../docs/internals/controller.md#cost). At 1,000 simulated nodes the
+**Measured.** The tables are in [the controller's runs](runs-controller.md). At 1,000 simulated nodes the
 leader's bytes fell from 90 to 2.8 MB for forming and from 170 to 4.8 MB for the tables, reports included, and no other node
 served more than 0.4 MB. Real clusters of up to 201 may never have passed the budget, so these
 figures are simulated only.

@@ -1,0 +1,145 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry describes the
+code as it was then. [The manual](../README.md#manual) describes it now, and [Performance](../docs/performance.md) has the current figures.
+
+## The write path and the log
+
+| Entry | About |
+|---|---|
+| [routing-by-producer](routing-by-producer.md) | Why a batch goes whole to its producer's partition, and not by key |
+| [one-batch-layout](one-batch-layout.md) | One layout of rows from the client to the scan |
+| [compressed-batches](compressed-batches.md) | Raw or compressed batches |
+| [client-write-window](client-write-window.md) | How a producer pipelines, and what it does when one batch is refused |
+| [log-as-hot-tier](log-as-hot-tier.md) | Why recent rows are read in place from one write-ahead log |
+| [log-sessions-and-leases](log-sessions-and-leases.md) | One stream and one lease for each peer, not for each partition |
+| [log-rounds](log-rounds.md) | How long writes gather for a round of replication |
+| [retries-and-levels](retries-and-levels.md) | Recognising a retry across `ALTER TABLE`, and the level of an old batch |
+| [producers-on-shelves](producers-on-shelves.md) | Any number of producers in bounded memory |
+| [write-path](write-path.md) | The CPU of sockets and the log, and the slowest acknowledgments |
+| [cpu-floor](cpu-floor.md) | Where the burst's CPU goes, against the floor |
+| [row-path-third-pass](row-path-third-pass.md) | A third pass over that CPU |
+| [five-minutes-on-one-disk](five-minutes-on-one-disk.md) | What five minutes of the burst showed that 20 s did not |
+
+## Overload and outages
+
+| Entry | About |
+|---|---|
+| [fair-shares](fair-shares.md) | Sharing a full backlog among producers |
+| [fair-cpu](fair-cpu.md) | Sharing the machines themselves under overload |
+| [backlog-beyond-memory](backlog-beyond-memory.md) | Reading and indexing a backlog that is larger than memory |
+| [outages-on-separate-machines](outages-on-separate-machines.md) | What long store outages showed that the small ones did not |
+| [memory-plan](memory-plan.md) | One sum of a node's memory, checked at the start |
+| [cluster-capacity](cluster-capacity.md) | How many tables and partitions a cluster may have |
+| [one-runner](one-runner.md) | One runner for background work, which reports what keeps failing |
+
+## The controller and failover
+
+| Entry | About |
+|---|---|
+| [failure-detection](failure-detection.md) | Why the controller's leader calls the nodes |
+| [slow-or-dead](slow-or-dead.md) | Telling an overloaded node from a dead one |
+| [failover-with-many-producers](failover-with-many-producers.md) | A failover as a storm of connections |
+| [ring-placement](ring-placement.md) | Replica sets as windows on a ring |
+| [spreading-news](spreading-news.md) | Sending the cluster's state to many nodes |
+| [voters-and-old-disks](voters-and-old-disks.md) | Why a restarted voter asks all the others before it votes |
+| [definitions-lease](definitions-lease.md) | Why a node serves clients only under a lease on its names and keys |
+| [cluster-identity](cluster-identity.md) | Keeping replaced nodes, second clusters and wrong stores out |
+
+## The lake and the object store
+
+| Entry | About |
+|---|---|
+| [lake-commits](lake-commits.md) | Committing to Iceberg in two round trips |
+| [lake-compaction](lake-compaction.md) | How eagerly to merge |
+| [lake-garbage](lake-garbage.md) | Deleting files without trusting a clock |
+| [own-parquet-pages](own-parquet-pages.md) | Why Tidewater writes Parquet itself |
+| [quiet-tables](quiet-tables.md) | Sealing a trickle on all nodes at once, for fewer requests |
+| [retention-floors](retention-floors.md) | Why a retention floor is a time and a cut |
+| [outside-readers](outside-readers.md) | Keeping a snapshot for Spark and other engines |
+| [dropped-tables](dropped-tables.md) | `UNDROP`, purging and plain views |
+| [backups](backups.md) | A backup as one version of each table |
+| [store-policy](store-policy.md) | Retries, hedges and deadlines for the store |
+| [file-cache](file-cache.md) | A cache that trusts nothing it did not just write |
+| [second-warm-copy](second-warm-copy.md) | A second cached copy of recent files, and places for each table |
+| [stand-in-store](stand-in-store.md) | The stand-in store and local processes |
+
+## Reads
+
+| Entry | About |
+|---|---|
+| [mirrors](mirrors.md) | Answering short reads from memory, with roots and branches |
+| [followers-vouch](followers-vouch.md) | Followers that answer for a late leader |
+| [watermarks-on-demand](watermarks-on-demand.md) | Why watermarks are asked of leaders and not gossiped |
+| [frozen-nodes-in-reads](frozen-nodes-in-reads.md) | How a reader finds frozen nodes by itself |
+| [slow-reads](slow-reads.md) | Naming what a slow read waited for, and what that showed |
+| [keys-in-the-hot-tier](keys-in-the-hot-tier.md) | Finding a key among many small batches |
+| [hot-tier-or-files](hot-tier-or-files.md) | Where to read rows that have just become durable, and how often to seal |
+| [scans-that-recover](scans-that-recover.md) | Scans that outlast a dead node and a store outage |
+| [sharing-a-scan](sharing-a-scan.md) | Sharing a large scan evenly among nodes |
+| [history-at-a-billion-rows](history-at-a-billion-rows.md) | Lookups and scans over two years of rows |
+
+## SQL
+
+| Entry | About |
+|---|---|
+| [sql-planning](sql-planning.md) | Splitting a statement without writing a binder |
+| [plain-queries-in-java](plain-queries-in-java.md) | Answering small and repeated queries without DuckDB |
+| [sql-confinement](sql-confinement.md) | Confining SQL and admitting queries. Its size guards have given way to the next entry |
+| [engine-process](engine-process.md) | Why DuckDB has a process of its own |
+| [duckdb-threads](duckdb-threads.md) | Why DuckDB gets no threads of its own |
+
+## Views and search
+
+| Entry | About |
+|---|---|
+| [who-owns-a-piece](who-owns-a-piece.md) | One piece for all of a leader's partitions, and who keeps it |
+| [gaps-and-loans](gaps-and-loans.md) | Why views stalled, and how they keep their work when a leader moves |
+| [reads-of-a-lagging-stage](reads-of-a-lagging-stage.md) | Reads that do not slow a stage that is behind |
+| [rollup-without-duckdb](rollup-without-duckdb.md) | Keeping simple views in Java |
+| [views-under-retention](views-under-retention.md) | Views under a moving retention floor |
+| [reading-less-of-pieces](reading-less-of-pieces.md) | `LIMIT` and totals that read less of a view or index |
+| [search-index-holds-rows](search-index-holds-rows.md) | Why the index holds whole rows |
+| [indexing-on-the-heap](indexing-on-the-heap.md) | Indexing small steps on the heap, and ranking where the index is |
+| [changing-the-words](changing-the-words.md) | Changing what a word is, and stemming |
+
+## Large clusters
+
+| Entry | About |
+|---|---|
+| [fan-out-through-relays](fan-out-through-relays.md) | Asking every node through relays |
+| [one-core-nodes](one-core-nodes.md) | What stops a large cluster of small machines |
+| [small-machines](small-machines.md) | The JVM's settings for small machines |
+
+## Interfaces and security
+
+| Entry | About |
+|---|---|
+| [cheap-interfaces](cheap-interfaces.md) | Interfaces that cost no more than a mirror's read |
+| [postgres-blocks-and-catalog](postgres-blocks-and-catalog.md) | Transaction blocks and the catalog for PostgreSQL's clients |
+| [load-guesses-less](load-guesses-less.md) | When `load` asks instead of guessing |
+| [short-commands](short-commands.md) | Class archives for commands, and none for nodes |
+| [keys-and-principals](keys-and-principals.md) | Revocable keys, principals and TLS |
+
+## Testing
+
+| Entry | About |
+|---|---|
+| [log-simulation](log-simulation.md) | What the log's simulation can and cannot see |
+| [cluster-simulation](cluster-simulation.md) | One simulation of log, controller, committer and reads |
+| [fault-checker](fault-checker.md) | Checking the guarantees from outside, and what each run found |
+| [checker-beyond-appends](checker-beyond-appends.md) | Widening the checker to names, keys, retention and restores |
+| [benchmark-checking](benchmark-checking.md) | Checking every answer at 4M rows a second |
+
+## Reports of runs
+
+| Entry | About |
+|---|---|
+| [first-complete-version](first-complete-version.md) | The baseline that later figures are set against |
+| [runs-history](runs-history.md) | A billion rows, scans on many nodes and a large catalog, at 0.2.0 |
+| [runs-interfaces](runs-interfaces.md) | Each interface, at 0.2.0 |
+| [runs-views-and-search](runs-views-and-search.md) | Searches and views in the burst, at 0.2.0 |
+| [runs-controller](runs-controller.md) | The controller from 10 to 1,000 nodes, at 0.2.0 |
+| [runs-outages](runs-outages.md) | Store outages and overload, up to 0.2.0 |
+| [runs-separate-machines](runs-separate-machines.md) | Faults, scaling and large clusters, up to 0.2.0 |
+| [runs-large-clusters](runs-large-clusters.md) | Large clusters, at 0.3.0 |
