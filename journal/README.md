@@ -129,6 +129,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [cluster-simulation](cluster-simulation.md) | One simulation of log, controller, committer and reads |
 | [fault-checker](fault-checker.md) | Checking the guarantees from outside, and what each run found |
 | [checker-beyond-appends](checker-beyond-appends.md) | Widening the checker to names, keys, retention and restores |
+| [checker-and-mirrors](checker-and-mirrors.md) | Checking the answers that mirrors give |
 | [benchmark-checking](benchmark-checking.md) | Checking every answer at 4M rows a second |
 
 ## Reports of runs
