@@ -43,6 +43,9 @@ They show the order of things. The figures from an idle machine are in [the manu
 
 The second row's changes were not timed apart. At about 20 µs a lookup with the writes included, it is three times the floor, and the profile is flat.
 
+On an idle machine the whole change took 2,900 lookups a second to 189,000, on 4.3 of the six cores, and 271,000 with 1,024 readers. So at 256 readers the limit is their round trip and not the CPU.
+HTTP costs 2.7 times as much as the native protocol and PostgreSQL 4.4 times, against a target of 1.5. Both carry one read for each packet and connection, where the native client packs tens into one.
+
 ## All pairs were too many
 
 We first reasoned that rounds between all pairs could simply be paced, 0.3 ms apart for each node, so that they would take the same share of a node at any size. The share was

@@ -101,11 +101,11 @@ class Client:
         return Result(table.replace_schema_metadata(None), metadata[b"tidewater.cut"].decode(), behind)
 
     def follow(
-        self, sql: str, params: Sequence[object] = (), *, since: Tokens = (), level: str = "replicated"
+        self, sql: str, params: Sequence[object] = (), *, since: Tokens | None = None, level: str = "replicated"
     ) -> Iterator[Result]:
         """Runs a SELECT on each set of a table's new rows, for ever. To resume, pass the last `cut` as `since`."""
         while True:
-            result = self.query(sql, params, since=since, follow=level)
+            result = self.query(sql, params, since=since or (), follow=level)
             since = result.cut
             if result.arrow.num_rows:
                 yield result

@@ -20,7 +20,7 @@ final class NodeSettings {
     static final Setting<String> ADVERTISED_HOST =
             Setting.text("node.advertised_host", "", "The name by which others reach this node, if not node.host");
     static final Setting<Integer> PORT = Setting.count(
-            "node.port", 7401, "The first of four consecutive ports: HTTP, native, PostgreSQL and the controller's");
+            "node.port", 7401, "The first of four consecutive ports: HTTP, native, PostgreSQL and one in reserve");
     static final Setting<Set<Member.Role>> ROLES = new Setting<>(
             "node.roles", "controller,ingest,query", "Any of controller, ingest and query", NodeSettings::parseRoles);
     static final Setting<String> ZONE =

@@ -16,6 +16,9 @@ public final class Tables {
     /** CREATE TABLE does not wait for a node that is cut off, so only the controller can say that a table is not there. */
     private static final long REFRESH_MILLIS = 1_000;
 
+    /** A write that waits to be judged must outlast a planned change of the controller's leader. */
+    private static final long ELECTION_MILLIS = 10_000;
+
     private final Cluster cluster;
 
     public Tables(Cluster cluster) {
@@ -39,15 +42,16 @@ public final class Tables {
         return find(state -> Optional.ofNullable(state.tables().get(tableId)), noSuchId(tableId), deadline)
                 .thenCompose(known -> known.definition().schema().version() >= schemaVersion
                         ? CompletableFuture.completedFuture(known)
-                        : cluster.refresh(deadline.atMostMillis(REFRESH_MILLIS)).handle((fresh, failure) -> {
-                            if (failure != null) {
-                                throw new TidewaterException(
-                                        ErrorCode.UNAVAILABLE,
-                                        "This node may have missed a change to the table and cannot reach the controller",
-                                        failure);
-                            }
-                            return fresh.table(tableId);
-                        }));
+                        : cluster.refresh(deadline.atMostMillis(ELECTION_MILLIS))
+                                .handle((fresh, failure) -> {
+                                    if (failure != null) {
+                                        throw new TidewaterException(
+                                                ErrorCode.UNAVAILABLE,
+                                                "This node may have missed a change to the table and cannot reach the controller",
+                                                failure);
+                                    }
+                                    return fresh.table(tableId);
+                                }));
     }
 
     /** By ID if there is one, so that a namesake is never taken for the table that was meant. */

@@ -16,6 +16,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -40,8 +41,29 @@ class TablesTest {
                 .isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
+    @Test
+    void theControllerGetsTimeForAnElection() {
+        AtomicInteger allowedMillis = new AtomicInteger();
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (method.getName().equals("state")) {
+                return withSchemas(1);
+            }
+            allowedMillis.set(((Deadline) arguments[0]).remainingMillis());
+            return CompletableFuture.completedFuture(withSchemas(2));
+        };
+
+        new Tables(clusterOf(handler))
+                .withSchema(1, 2, Deadline.afterMillis(60_000))
+                .join();
+
+        assertThat(allowedMillis.get()).isGreaterThan(5_000);
+    }
+
     private static Cluster clusterWith(CompletableFuture<ClusterState> controller) {
-        InvocationHandler handler = (_, method, _) -> method.getName().equals("state") ? withSchemas(1) : controller;
+        return clusterOf((_, method, _) -> method.getName().equals("state") ? withSchemas(1) : controller);
+    }
+
+    private static Cluster clusterOf(InvocationHandler handler) {
         return (Cluster)
                 Proxy.newProxyInstance(Cluster.class.getClassLoader(), new Class<?>[] {Cluster.class}, handler);
     }
