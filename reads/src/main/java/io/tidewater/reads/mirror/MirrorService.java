@@ -89,8 +89,11 @@ public final class MirrorService implements AutoCloseable {
         List<String> roots = placement.whole().owners;
         boolean isOwner = roots.contains(self);
         int side = self.hashCode() & 1;
-        // Without a twin to turn to, a branch would wait for its root's every pause.
-        String upstream = isOwner || roots.size() < 2 ? null : roots.get(side);
+        // In a small cluster, asking the leaders is hardly more work than asking a root, and saves a hop.
+        String upstream =
+                isOwner || roots.isEmpty() || !Owners.hasTwins(sources.cluster().state())
+                        ? null
+                        : roots.get(side % roots.size());
         boolean ownsAll = isOwner && placement.shards().size() == 1;
         Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? roots.size() : 0, upstream);
         Shard shard = shardOf(wanted, placement.shards());

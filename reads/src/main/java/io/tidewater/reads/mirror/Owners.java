@@ -26,32 +26,49 @@ final class Owners {
 
     /**
      * One node or two, in different zones if possible. Each node can own only one shard of a table, and one that comes
-     * or goes moves only what it owns.
+     * or goes moves only what it owns. One that is down is replaced only when its twin is too: a new owner loads its shard
+     * by a scan, and after the loss of a zone dozens of those at once would stop all reads.
      */
     static List<String> of(ClusterState state, Subject subject) {
         List<Member> able = state.members().values().stream()
                 .filter(member ->
-                        member.state() == Member.State.UP && member.roles().contains(Member.Role.QUERY))
+                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.QUERY))
                 .toList();
         List<Member> inShard = able.stream()
                 .filter(member -> Math.floorMod(member.id().hashCode(), subject.shardCount()) == subject.shard())
                 .toList();
-        List<Member> ranked = (inShard.size() < 2 ? able : inShard)
-                .stream()
-                        .sorted(Comparator.comparing(
-                                Member::id,
-                                Rendezvous.orderFor(
-                                        subject.tableId() + "/" + subject.viewId() + "/" + subject.shard())))
-                        .toList();
-        if (ranked.size() < 2 || state.members().size() < TWIN_NODES) {
-            return ranked.stream().limit(1).map(Member::id).toList();
+        Comparator<Member> order = Comparator.comparing(
+                Member::id, Rendezvous.orderFor(subject.tableId() + "/" + subject.viewId() + "/" + subject.shard()));
+        List<Member> ranked =
+                (inShard.size() < 2 ? able : inShard).stream().sorted(order).toList();
+        List<String> kept = ranked.size() < 2 || !hasTwins(state) ? List.of() : running(pairOf(ranked), 2);
+        if (!kept.isEmpty()) {
+            return kept;
         }
+        List<String> next = running(ranked, 1);
+        return next.isEmpty() ? running(able.stream().sorted(order).toList(), 1) : next;
+    }
+
+    static boolean hasTwins(ClusterState state) {
+        return state.members().size() >= TWIN_NODES;
+    }
+
+    private static List<Member> pairOf(List<Member> ranked) {
         Member first = ranked.getFirst();
-        Member twin = ranked.stream()
-                .skip(1)
-                .filter(member -> !member.zone().equals(first.zone()))
-                .findFirst()
-                .orElse(ranked.get(1));
-        return List.of(first.id(), twin.id());
+        return List.of(
+                first,
+                ranked.stream()
+                        .skip(1)
+                        .filter(member -> !member.zone().equals(first.zone()))
+                        .findFirst()
+                        .orElse(ranked.get(1)));
+    }
+
+    private static List<String> running(List<Member> members, int most) {
+        return members.stream()
+                .filter(member -> member.state() == Member.State.UP)
+                .limit(most)
+                .map(Member::id)
+                .toList();
     }
 }
