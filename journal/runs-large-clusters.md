@@ -1,1 +1,51 @@
 # Runs: large clusters, at release 0.3.0
+
+These are single runs with default settings, in three zones, on [virtual machines](runs-separate-machines.md#the-machines) of two cores and 8 GiB. In each large
+cluster, two or three machines had three quarters of a core or more taken by their host. [Small machines](small-machines.md) says where the CPU goes, and what was changed.
+
+## 300 nodes
+
+Eight generators of 4 cores ran `deploy/run-client CONFIG bench WORKLOAD --seed S --shard I/8`, with ten stand-in stores, at `add4a8e9`. The nodes were up 31 s after their start.
+`halyard --scale 0.25 --seconds 45` warmed them. A figure is the median of the generators' medians, then the median and the worst of their p99s.
+
+| | `halyard --warmup 45 --seconds 60` | `halyard-burst --warmup 20 --seconds 300` | Limit for p99 |
+|---|---|---|---|
+| Rows | 90M | 1,202M | |
+| Answers and audits: right, wrong, failed | 21,194, 0, 0 | 64,208, 0, 0 | |
+| Server cores, with the SQL processes | **127** | **124** | 40 |
+| Acknowledgment, ms | 5 / 23 / 46 | 5 / 24 / 1,125 | |
+| Write to answer, ms | 75 / **163 / 179** | 78 / **161 / 1,545** | 100 |
+| View, ms | 101 / 185 / 193 | 91 / 175 / 496 | 1,000 |
+| Raw aggregate, ms | 188 / 458 / 479 | 198 / 538 / 767 | 1,000 |
+| Search, ms | 69 / 190 / 322 | 75 / 220 / 1,007 | 2,000 |
+| Durable acknowledgment, worst p99 | 1.6 s | 1.9 s | 5 s |
+| Lag of views, of durable, worst p99 | 0.3 s, 26 s | 0.4 s, 18 s | 2 s, 30 s |
+
+The burst's worst acknowledgments are one generator's, whose host took more than half of its cores for over a minute. Release 0.2.0, with roles by hand, had a worst
+write-to-answer p99 of 783 ms and a view lag of 34 s, on about 90 cores. So the tail is five times shorter, the median is the same, and the CPU is a third more.
+
+An earlier burst of 70 s had 67 / 154 / 168 ms for write to answer. Letting a shard's pull take more rows, and asking followers after 40 ms in place of 50, did not improve on that,
+though the machines were others. A read spends 70 ms where a program that only moves the bytes needs 14. What it waits for was not traced; the relays' pace and the starved machines are the suspects.
+
+**Every run starts badly.** Its tables are new, so all reads take the general path while 128 owners load their mirrors. On warm nodes reads then took 5 to 20 s, for 15 to 25 s. In the
+earlier cluster, after the same short warming, the burst's reads failed for 50 s. The figures above leave that time out.
+
+A node that had just started, with no tables, used 3.6% of a core beside its compiler. ZGC's director was 0.75 of that. The target for an idle node is 2%.
+
+## Faults in the burst
+
+`halyard-burst --warmup 20 --seconds 145` followed on the same cluster. All 581M rows were written, and 32,013 answers and audits were right and none wrong.
+
+| Fault | Longest stall of a producer | Target | Worst write-to-answer p99 in 5 s; about 250 ms before |
+|---|---|---|---|
+| `kill -9` of a node, started again 8 s later | 0.63 s | 1 s | 310 ms, and 420 ms after its return |
+| The same for the controller's leader | **1.4 s** | 1 s | **3.7 and 5.1 s**, then as before |
+| A pause of 6 s | 1.0 s | 2 s | 1.0 s for 10 s |
+| `kill -9` of a zone: 100 nodes and a voter | **2.2 s**, and later **6.5 s** | 2 s | **Rising to 30 s. 1,193 reads failed** |
+
+The zone's nodes were all declared down within 1.4 s. Then the survivors were overloaded until the run ended 37 s later, and nine of them were declared down too. The SQL processes took up to 78% of a core, and
+nodes had 600 threads. A third of the owners were new, and each loads its shard by a scan of the whole table with a filter in SQL on every node. That is the likely cause. It would go if a new owner copied its twin's rows, which was not built.
+Letting reads wait longer for their owners, which I had expected to cure this, did not.
+
+In the earlier cluster the stalls were 0.64, 1.8, 1.1 and 3.0 s. There I had left the killed node down. It shared partitions with the zone that I killed 70 s later, and those had not got a new third replica by then,
+though `cluster.replace_after` is 60 s. With one replica left they stopped, and so did all reads of their tables.
