@@ -143,5 +143,6 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [runs-controller](runs-controller.md) | The controller from 10 to 1,000 nodes, at 0.2.0 |
 | [runs-outages](runs-outages.md) | Store outages and overload, up to 0.2.0 |
 | [runs-separate-machines](runs-separate-machines.md) | Faults, scaling and large clusters, up to 0.2.0 |
+| [runs-three-nodes](runs-three-nodes.md) | The burst, `large` and `small`, 0.2.0 against 0.3.0 |
 | [runs-short-reads](runs-short-reads.md) | Short reads at their peak, 0.2.0 against 0.3.0 |
 | [runs-large-clusters](runs-large-clusters.md) | Large clusters, at 0.3.0 |
