@@ -64,9 +64,9 @@ On nine nodes of one machine, pausing an owner that also led partitions, for 300
   ones come on another thread and shared a buffer, and six mirrors got corrupt entries.
 - **A follower's schema proves nothing.** A leader refuses a pull under an older schema than its own, and we let followers apply the same test. But a follower can hold rows of a widened column before it hears of the
   `ALTER`, and a mirror would have kept four of their eight bytes. That was found by reading the code. Log messages now carry the sender's version of the cluster's state, and a follower that is behind does not vouch.
-- **Hedging fed overload.** Asking followers at twice the usual time made 3.6 such questions in each round on 48 busy machines, and 38 after the loss of a zone. It is now three times, and far later when many leaders are late.
+- **Hedging fed overload.** Asking followers at twice the usual time made 3.6 such questions in each round on 48 busy machines, and 38 on 99. It is now three times, and far later when many leaders are late.
 - **Replacing owners at once stopped all reads.** After the loss of a zone of 300 nodes, about 44 new owners each loaded a shard by a scan on every node, and reads failed for over 37 s. That cause is likely, not proved. A twin now
-  serves alone while the other owner is down. **This has not been run on such a cluster**, and the zone's return would still start all those loads together. A new owner should copy its twin, as a branch does.
+  serves alone while the other owner is down. **This is unmeasured**, since the one cluster that was to test it [was overloaded beforehand](runs-large-clusters.md#a-cluster-that-never-recovered-from-its-start), and the zone's return would still start all those loads together. A new owner should copy its twin, as a branch does.
 - We expected new and cold nodes to be the easy case. With 256 readers at once they answered 99 a second for 8 s, because all parsed and planned the same statement. One now plans while the others wait.
 
 ## Not built

@@ -44,8 +44,37 @@ A node that had just started, with no tables, used 3.6% of a core beside its com
 | `kill -9` of a zone: 100 nodes and a voter | **2.2 s**, and later **6.5 s** | 2 s | **Rising to 30 s. 1,193 reads failed** |
 
 The zone's nodes were all declared down within 1.4 s. Then the survivors were overloaded until the run ended 37 s later, and nine of them were declared down too. The SQL processes took up to 78% of a core, and
-nodes had 600 threads. A third of the owners were new, and each loads its shard by a scan of the whole table with a filter in SQL on every node. That is the likely cause. It would go if a new owner copied its twin's rows, which was not built.
+nodes had 600 threads. A third of the owners were new, and each loads its shard by a scan of the whole table with a filter in SQL on every node. That is the likely cause. A new owner could copy its twin's rows instead, which was not built.
 Letting reads wait longer for their owners, which I had expected to cure this, did not.
 
 In the earlier cluster the stalls were 0.64, 1.8, 1.1 and 3.0 s. There I had left the killed node down. It shared partitions with the zone that I killed 70 s later, and those had not got a new third replica by then,
 though `cluster.replace_after` is 60 s. With one replica left they stopped, and so did all reads of their tables.
+
+## A cluster that never recovered from its start
+
+A third cluster of 300 was to test one change: a twin now serves alone while the other owner is down. It ran `05919d64`, and took the burst straight after 40 s of `halyard --scale 0.25`, as the
+earlier cluster had. That one had recovered in the pause after its warm-up. This one did not. A minute later only 63 of 132 mirrors were serving, 2,200 SQL statements were running, and reads took up to 27 s.
+
+I killed the zone all the same. The controller had grown patient with nodes that all answered late, so it took 17 s to declare them down, and writes stalled for 29 s. In all, 11,788 reads failed. The audit found
+all 461M rows, and no answer was wrong. **So the change is still unmeasured**, and an overload by mirrors' loads can last for as long as the reads do. The cluster that held had been through `halyard` at its full rate first.
+
+## Peak reads on 12 and 48 nodes
+
+Eight generators shared one table of 240 partitions, wrote 60,000 rows a second to it, and read skewed keys with tokens from 256 closed-loop readers for each node. Every answer was checked, and none was wrong or failed.
+The nodes were in their second minute, except for the first column's view reads on 48 and its open loop, which are from their fifth.
+
+| | Every busy node asks the leaders | Busy nodes copy an owner, as now |
+|---|---|---|
+| Lookups a second, 12 nodes | 35,000 to 38,000 | 58,000 |
+| The same, 48 nodes | 126,000 | **78,000, or 0.34 of linear** |
+| View reads a second, 12 nodes; 48 | 20,000; 136,000 | 57,000; **109,000, or 0.48 of linear** |
+| 2,000 lookups a second on 48 nodes, open loop, p50 / p99 | 29 / 74 ms | 59 / 144 ms |
+| The same with one node paused for 300 ms in every 2 s | 30 / **287 ms** | 58 / **284 ms** |
+
+The target is 0.8 of linear. The columns are from different builds and machines, and the second had generators of 4 cores in place of 8, and a round trip of 3 ms in place of 2 with 48 nodes. Packets probably set these rates:
+node processes used about 0.6 of their two cores, at 14,000 to 20,000 segments a second. In the second column the busiest nodes, probably the owners, took 32,000. So copying helped 12 nodes, and seems to have hurt 48.
+A paused node's 300 ms shows in the p99 either way, and why was not traced.
+
+## One core
+
+Twelve nodes of one core held every limit of `halyard-burst --scale 0.02 --warmup 50 --seconds 45` with default settings, on 3.5 cores, with a write-to-answer p99 of 86 ms. 1,000 were not run.
