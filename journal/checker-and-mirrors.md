@@ -31,14 +31,26 @@ All had four cores of a shared machine. All but `CheckTest` had `--finders 8`, a
 | `6e35a02`, the second of two `CheckTest`s | 3, `BIGINT` | 1 | 94 | 12,126 | 1,011, 44% | 239 | **1** |
 
 The violation was of `PlannedChangesFailNothing`, and had nothing to do with mirrors. A planned stop of the controller's leader left no leader for 2.3 s. A write of other rows under a used sequence
-makes its node ask the controller for a later schema before it blames the client. It gave that 1 s of its 3 s, and answered `UNAVAILABLE`.
+makes its node ask the controller for a later schema before it blames the client. It gave that 1 s of its 3 s, and answered `UNAVAILABLE`. It now waits up to 10 s. A leader that leaves still hands the lead to nobody.
+
+The runs in [the manual](../docs/guarantees.md#results) had these options, and `--set hot.max_bytes=256MiB --set cache.max_bytes=256MiB`:
+
+```sh
+bin/tidewater check --nodes 5 --seconds 1800 --rate 60 --finders 6 --set node.memory=1024MiB
+bin/tidewater check --nodes 10 --seconds 600 --rate 20 --producers 30 --finders 8 --set node.memory=640MiB \
+  --faults stutter,kill,pause,cut,one-way-cut,minority-cut,restart,old-disk,empty-disk,drain,replace,kill-engine,store
+```
+
+The first run of ten nodes ended before it drew a `kill`. The second had `--seconds 930`, and broke `PlannedChangesFailNothing` once: n3 refused a write for want of a quorum, 54 s after
+the new n10 had started and just before that round ended. At that moment the controller declared n3 down, and up again 0.3 s later, although it had no fault. We did not find out why it was silent.
+The rule cannot tell a starved node from a bad handover, and we left it as it is. Counts of faults leave out a fault's later steps, and count each node's clock jump.
 
 ## What reading and comparing found
 
 - 1,655 statements with awkward values, over seven types of key, were run with and without `stale_ok`, which takes the general path. Mirrors answered 494 of them, and none for `DECIMAL` keys.
   The only difference that we saw was the sign of the least of `0.0` and `-0.0`. Long answers that differed in that were compared only in their first 350 characters.
 - A node that gives a mirror rows checks that it has no later schema. That bounds the rows on a leader, but not on a follower that has yet to hear of an `ALTER`. A value in a widened
-  column could then be cut to 32 bits. This comes from reading: the checker's altered columns are not looked up, and we did not reproduce it.
+  column could then be cut to 32 bits. This comes from reading: the checker's altered columns are not looked up, and we did not reproduce it. Followers now decline while any peer has known a newer state than they have.
 - We read the code that serves a mirror's questions and passed it. Minutes later a benchmark on 300 nodes found a data race in it, on the relayed path, which needs more than 64 nodes.
 
 ## Our own mistake

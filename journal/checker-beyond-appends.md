@@ -52,7 +52,7 @@ No run caught 0.2.0 acknowledging a lost row as `durable`, which it can do. One 
 With all the old disks put back after a restore, the replaced cluster acknowledged one write as `replicated`, and it was lost. The store was reachable, but the cores were
 overloaded. The logs show a new controller leader that registered the nodes at once. In the code, it granted leases without waiting for its first read of the cluster's record.
 
-Half an hour of all the other faults on five nodes found nothing, at an earlier commit. Its four cores were saturated, and for nine minutes shared with a second run, so it
+Half an hour of all the other faults on five nodes found nothing, at the earlier commit `a06a7a7` (seed 113804, 1,896 s, 54 faults, 458,730 calls). Its four cores were saturated, and for nine minutes shared with a second run, so it
 made only 9,808 lookups that succeeded. The nodes ran without the optimizing compiler.
 
 ## Our own mistakes

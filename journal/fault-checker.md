@@ -167,7 +167,17 @@ The later runs each had a machine of 8 cores, unless they say otherwise. From th
 | 13 | all | 6 with 5 voters, tight | 706 | 215,578 | 0 |
 | 7 | 12 kills, 10,000 producers | 3 | 242 | 287,525 | 0 |
 
-The last four runs are in [the manual](../docs/guarantees.md#results), and none found a violation. The 26 nodes had ten cores among them, so they ran without the optimizing compiler.
+These were the last four runs of 0.2.0:
+
+| Options | Commit | Seed | Seconds | Faults | Calls | Violations |
+|---|---|---|---|---|---|---|
+| `--seconds 3600 --nodes 4` | `1c3cd91` | 788528 | 3,661 | 311 | 1,629,997 | 0 |
+| `--seconds 720 --nodes 4` | `7cb52f6` | 163581 | 767 | 44 | 305,157 | 0 |
+| `--seconds 600 --nodes 6 --voters 5 --tight` | `1c3cd91` | 981218 | 673 | 24 | 225,151 | 0 |
+| `--seconds 480 --nodes 26 --partitions 32 --producers 100 --rate 60 --set node.memory=1536MiB` | `90d2439` | 182306 | 588 | 20 | 141,870 | 0 |
+
+The hour ran before the last fixes, and the row below it after them. The six-node run's verdict comes from `--judge`, since the checker failed
+while it closed its own clients. The 26 nodes had ten cores among them, so they ran without the optimizing compiler.
 
 ## The other clients
 
