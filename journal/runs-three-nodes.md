@@ -25,6 +25,23 @@ order, and times are in ms. No answer was wrong.
 The CPU is the same and the tails are worse. The host does not explain it, and both wrote 105 GB. Our mistake was to run this comparison
 only at the end, after each change had been timed on its own workload.
 
+## It was not the catch-up window
+
+I guessed that the new window for catch-ups also throttled a follower that was merely the slower of two, so that every quorum hung on the other.
+`c60ec253` held back only a follower that had been away. It ran alternately with `b80344e9`, for 60 s each, this time with the disk's counters.
+
+| | `b80344e9` | With the change |
+|---|---|---|
+| The disk's time for a write | 1.04; 2.08; 0.89 | 1.39; 0.92; 2.30 |
+| Ack p50 | 13; 35; 9.9 | 16; 11; 70 |
+| Ack p99 | 385; 338; 216 | 263; 217; 2,527 |
+| Write-to-answer p99 | 561; 467; 356 | 375; 320; 2,427 |
+| Thousand rows for each CPU-second | 364; 403; 431 | 378; 399; 364 |
+
+It showed no gain, and was removed. In all six runs the ack's median rises with the disk's time, so the shared disk probably explains the medians.
+It does not explain the tails. With the disk at its quickest the p99 is still 216, where 0.2.0 had 43 and 57 in its good runs, and the new code is
+as slow when it runs first. Every run had a stall of over a second. The next step is to trace one such stall, and to bisect on it.
+
 ## `large` and `small` are unchanged
 
 `bench/measure large,small --node-cores 0-5 --load-cores 6-13 --set compaction.enabled=false --warmup 20 --seconds 10 --set node.real_time=false`

@@ -31,10 +31,6 @@ final class Feed {
     private long sent;
     private long durableSent;
     private boolean servingSent;
-
-    /** Whether it has been level with the quorum since it resumed. */
-    private boolean drewLevel;
-
     private long synced;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
@@ -54,14 +50,10 @@ final class Feed {
         return step == Step.RESUME || step == Step.STREAM;
     }
 
-    /**
-     * Whether it still sends what the follower missed while away. A follower that was only just probed gets one turn
-     * regardless. One that is merely the slower of two is not held back, since the next quorum may need it.
-     */
+    /** Whether a quorum already has what it would send next. A follower that was only just probed gets one turn regardless. */
     boolean isCatchingUp() {
         return isFollowed()
-                && (sent < replica.baseNumber()
-                        || (step == Step.STREAM && !drewLevel && sent < replica.committedNumber()));
+                && (sent < replica.baseNumber() || (step == Step.STREAM && sent < replica.committedNumber()));
     }
 
     long leaseUntilMillis() {
@@ -136,7 +128,6 @@ final class Feed {
             bytes += add(items, new Item.Resume(sent, replica.lastNumber()), 0);
             durableSent = 0;
             servingSent = false;
-            drewLevel = false;
             step = Step.STREAM;
         }
         if (!servingSent && leadership.isServing()) {
@@ -150,7 +141,6 @@ final class Feed {
                 LogRecord record = replica.read(++sent);
                 bytes += add(items, new Item.Append(record), record.sizeBytes());
             }
-            drewLevel |= sent >= replica.committedNumber();
             if (sent < replica.lastNumber()) {
                 link.wake(this);
             }
