@@ -31,3 +31,8 @@ voters the other options wait too. With five, rejoining under a new ID would not
 - The first guess, that damage could be told by the exception's type, was wrong: a bad `raft-meta` is a plain
   `IOException`, like a full disk. The voter now rules out locks and rights and proves that it can write, and only then
   sets the folder aside.
+- A voter that is behind keeps asking the others, every 60 ms, and each round used to raise its floor for terms. A candidate syncs its new term
+  before it asks for votes, so on a slow disk the round saw the term first and the vote was refused, in every election. We looked for it because
+  `WrongStoreTest` had once waited 120 s in silence for an emptied voter, and 250 repeats had shown nothing. Keeping a second voter behind showed nothing
+  either, until each fsync was delayed by up to 150 ms: three elections then took 4, 10 and 5 terms. With the floor set by the first round alone, each took one.
+  The original failure left too little in its log to prove that this was its cause.

@@ -61,8 +61,11 @@ final class VoterGate {
         if (!unheard.isEmpty()) {
             return;
         }
+        if (!open) {
+            // Later rounds must not raise it: they would see a candidate's new term just before its request, and refuse it.
+            current.values().forEach(standing -> floorTerm = Math.max(floorTerm, standing.term()));
+        }
         open = true;
-        current.values().forEach(standing -> floorTerm = Math.max(floorTerm, standing.term()));
         // Each whole round is enough by itself. The latest counts, since an uncommitted entry may have been dropped.
         floorEnd = highest.end();
         long intact = current.values().stream()

@@ -34,6 +34,16 @@ class VoterGateTest {
         assertThat(gate.isInDoubt(0)).isFalse();
     }
 
+    /** A candidate syncs its new term before it asks for votes, and a voter that is behind goes on asking for answers. */
+    @Test
+    void aTermThatBeganAfterItOpenedGetsItsVote() {
+        Standing empty = new Standing(0, Standing.LogEnd.EMPTY, 0, List.of());
+        gate.hear(Map.of("a", empty, "b", standing(2, 2, 10), "c", standing(2, 2, 9)));
+        gate.hear(Map.of("a", empty, "b", standing(3, 2, 10), "c", standing(2, 2, 9)));
+
+        assertThat(gate.mayVote(false, 3, new Standing.LogEnd(2, 10))).isTrue();
+    }
+
     @Test
     void aLogFromBeforeARestoreCountsForNothing() {
         Standing outdated = standing(9, 9, 900);
