@@ -53,6 +53,13 @@
       <version>3.30.6</version>
     </dependency>
     <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-spi</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>

@@ -18,6 +18,7 @@ class CheckTest {
         Result run = TestCluster.run(
                 "check",
                 "--dir=" + folder,
+                "--port=" + TestCluster.firstPortFor(3),
                 "--seconds=60",
                 "--seed=1",
                 // The others take half a minute each.

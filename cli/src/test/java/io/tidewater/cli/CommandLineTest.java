@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands, against a cluster of real processes. */
 @Timeout(600)
+@ExtendWith(NodeLogs.class)
 class CommandLineTest {
     @TempDir
     Path directory;

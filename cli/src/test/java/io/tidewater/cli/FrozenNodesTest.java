@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two of three nodes freeze at once, so no controller is left to declare them down. */
 @Timeout(300)
+@ExtendWith(NodeLogs.class)
 class FrozenNodesTest {
     private static final int ROWS = 12;
 

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.ApiException;
 import io.tidewater.cli.local.LocalCluster;
-import io.tidewater.cli.local.Plan;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  * writes short before it refuses them. That reaches the log, seals, merges, pieces, the cache and the controller at once.
  */
 @Timeout(400)
+@ExtendWith(NodeLogs.class)
 class FullDiskTest {
     private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final List<String> QUERIES = List.of(
@@ -54,7 +55,7 @@ class FullDiskTest {
         assumeTrue(canMount(directory), "This user cannot make a mount namespace");
         Map<String, String> settings =
                 Map.of("hot.max_bytes", "8MiB", "view.save_interval", "100ms", "compaction.fan_in", "3");
-        LocalCluster processes = LocalCluster.create(directory, Plan.onFreePorts(NODES.size(), settings));
+        LocalCluster processes = TestCluster.create(directory, NODES.size(), settings);
         cluster = TestCluster.start(processes.launchingWith(
                 name -> NODES.contains(name) ? onSmallDisk(processes.stateOf(name)) : List.of()));
         cluster.sql("CREATE TABLE t (n BIGINT, note TEXT) WITH (partitions = 3)");

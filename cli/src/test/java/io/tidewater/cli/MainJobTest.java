@@ -29,10 +29,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The Java client, the load generator and the demo, on nodes that are real processes. */
 @Timeout(300)
+@ExtendWith(NodeLogs.class)
 class MainJobTest {
     @AutoClose
     private TestCluster cluster;

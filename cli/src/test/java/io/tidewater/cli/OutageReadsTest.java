@@ -19,10 +19,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Reads while the store is down and the node that wrote the table's file is dead, on nodes that are real processes. */
 @Timeout(300)
+@ExtendWith(NodeLogs.class)
 class OutageReadsTest {
     private static final String RECENT = "TIMESTAMP '2026-01-01 12:00:00'";
     private static final String ALL_ROWS = "SELECT sum(length(filler))::BIGINT FROM t";

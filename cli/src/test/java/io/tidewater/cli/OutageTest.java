@@ -22,10 +22,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An object-store outage that fills the hot tier, on nodes that are real processes. */
 @Timeout(300)
+@ExtendWith(NodeLogs.class)
 class OutageTest {
     private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final String DOWN = "{\"down\": true}";

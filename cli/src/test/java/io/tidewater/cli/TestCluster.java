@@ -8,6 +8,7 @@ import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Plan;
 import io.tidewater.cli.local.Roster;
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -31,6 +32,7 @@ public final class TestCluster implements AutoCloseable {
 
     private TestCluster(LocalCluster processes) {
         this.processes = processes;
+        NodeLogs.watch(processes);
         // The processes are daemons, and would outlive a test run that is cut short.
         this.reaper = new Thread(() -> processes.kill(processes.names()));
         Runtime.getRuntime().addShutdownHook(reaper);
@@ -38,7 +40,17 @@ public final class TestCluster implements AutoCloseable {
 
     /** Returns when every node serves. */
     public static TestCluster start(Path directory, int nodes, Map<String, String> settings) {
-        return start(LocalCluster.create(directory, Plan.onFreePorts(nodes, settings)));
+        return start(create(directory, nodes, settings));
+    }
+
+    /** Starts nothing. */
+    public static LocalCluster create(Path directory, int nodes, Map<String, String> settings) {
+        return LocalCluster.create(directory, Plan.of(nodes, firstPortFor(nodes), settings));
+    }
+
+    /** The store takes one, and each node four. */
+    static int firstPortFor(int nodes) {
+        return TestPorts.take(1 + 4 * nodes);
     }
 
     public static TestCluster start(LocalCluster processes) {

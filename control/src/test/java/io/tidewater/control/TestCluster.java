@@ -11,11 +11,10 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.testing.MemoryObjectStore;
+import io.tidewater.spi.testing.TestPorts;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -29,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -224,16 +222,6 @@ final class TestCluster implements AutoCloseable {
     }
 
     private int port(String id) {
-        while (!ports.containsKey(id)) {
-            int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                if (!ports.containsValue(port)) {
-                    ports.put(id, port);
-                }
-            } catch (IOException taken) {
-                // Draw another.
-            }
-        }
-        return ports.get(id);
+        return ports.computeIfAbsent(id, _ -> TestPorts.take(1));
     }
 }

@@ -6,12 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.TidewaterClient;
 import io.tidewater.core.Deadline;
 import io.tidewater.server.http.Json;
+import io.tidewater.spi.testing.TestPorts;
 import io.tidewater.spi.testing.Waiting;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,7 +71,7 @@ final class InProcessCluster implements AutoCloseable {
     InProcessCluster(Path directory, Map<String, String> settings, Interposer interposer, int nodeCount)
             throws IOException {
         this.nodes = new Node[nodeCount];
-        this.firstPort = freePorts(nodeCount);
+        this.firstPort = TestPorts.take(nodeCount * PORTS_PER_NODE);
         this.directory = directory;
         this.settings = settings;
         this.interposer = interposer;
@@ -116,7 +114,15 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void awaitServing(int node) {
-        eventually(() -> send(request(node, "/health")).status() == 200);
+        try {
+            eventually(() -> send(request(node, "/health")).status() == 200);
+        } catch (AssertionError e) {
+            String health = IntStream.range(0, nodes.length)
+                    .filter(other -> nodes[other] != null)
+                    .mapToObj(other -> send(request(other, "/health")).text())
+                    .collect(Collectors.joining("\n"));
+            throw new AssertionError(id(node) + " does not serve. The nodes say:\n" + health, e);
+        }
     }
 
     String storeUrl() {
@@ -180,23 +186,5 @@ final class InProcessCluster implements AutoCloseable {
 
     private static String id(int node) {
         return "n" + (node + 1);
-    }
-
-    /** Below the ports that outgoing connections take. */
-    private static int freePorts(int nodeCount) {
-        while (true) {
-            int first = ThreadLocalRandom.current().nextInt(20_000, 32_000);
-            if (IntStream.range(first, first + nodeCount * PORTS_PER_NODE).allMatch(InProcessCluster::isFree)) {
-                return first;
-            }
-        }
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

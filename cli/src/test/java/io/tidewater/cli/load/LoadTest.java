@@ -3,6 +3,7 @@ package io.tidewater.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.cli.NodeLogs;
 import io.tidewater.cli.TestCluster;
 import io.tidewater.client.TidewaterClient;
 import java.io.IOException;
@@ -22,8 +23,10 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
+@ExtendWith(NodeLogs.class)
 class LoadTest {
     private static TestCluster cluster;
 

@@ -62,7 +62,8 @@ final class VoterGate {
             return;
         }
         if (!open) {
-            // Later rounds must not raise it: they would see a candidate's new term just before its request, and refuse it.
+            // Later rounds must not raise it: they would see a candidate's new term just before its request, and refuse
+            // it.
             current.values().forEach(standing -> floorTerm = Math.max(floorTerm, standing.term()));
         }
         open = true;
