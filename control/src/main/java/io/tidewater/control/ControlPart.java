@@ -1,6 +1,7 @@
 package io.tidewater.control;
 
 import io.tidewater.control.link.ControllerLink;
+import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.Identity;
@@ -101,7 +102,12 @@ public final class ControlPart implements AutoCloseable {
         ControllerService service = null;
         Joining joining = new Joining(context, store, voters);
         CompletableFuture<Identity> seated = joining.proved();
-        ControllerLink link = new ControllerLink(self, context.peers(), voters, logIncarnation, new RecordCheck(store));
+        ControllerLink link = new ControllerLink(
+                voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER),
+                context.peers(),
+                voters,
+                logIncarnation,
+                new RecordCheck(store));
         if (voters.contains(self.id())) {
             if (!self.roles().contains(Member.Role.CONTROLLER)) {
                 throw new IllegalArgumentException(
@@ -201,8 +207,16 @@ public final class ControlPart implements AutoCloseable {
         link.leave(deadline);
     }
 
+    /** The first step of {@link #close}, while the node still answers the next leader. */
+    void retire() {
+        if (service != null) {
+            service.retire();
+        }
+    }
+
     @Override
     public void close() {
+        retire();
         joining.close();
         link.close();
         if (service != null) {

@@ -9,6 +9,7 @@ import io.tidewater.control.raft.Voter;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.store.RecordKeeper;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
@@ -37,6 +38,7 @@ final class ControllerService implements AutoCloseable {
     private final List<String> voters;
     private final Timing timing;
     private final Voter voter;
+    private final Acquaintances acquaintances;
     private final ControllerTerm.Surroundings surroundings;
     /** Its queue is bounded by its callers: each node has one sync, nudge and registration outstanding. */
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -62,8 +64,17 @@ final class ControllerService implements AutoCloseable {
                 voters,
                 context.settings().get(ControlSettings.SNAPSHOT_EVERY),
                 () -> thread.execute(this::tick));
+        acquaintances = new Acquaintances(context.peers(), voters);
         surroundings = new ControllerTerm.Surroundings(
-                context, voter, store, tables, times, holdsLease, thread, () -> tickWithin(Controller.TICK_MILLIS));
+                context,
+                voter,
+                acquaintances,
+                store,
+                tables,
+                times,
+                holdsLease,
+                thread,
+                () -> tickWithin(Controller.TICK_MILLIS));
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
@@ -96,9 +107,15 @@ final class ControllerService implements AutoCloseable {
         return voter.trouble();
     }
 
+    /** Stops deciding, and if this voter leads, blocks until another does. */
+    void retire() {
+        thread.execute(this::resign);
+        thread.close();
+        voter.handOver();
+    }
+
     @Override
     public void close() {
-        thread.execute(this::resign);
         thread.close();
         voter.close();
     }
@@ -123,6 +140,7 @@ final class ControllerService implements AutoCloseable {
     private void tick() {
         boolean elected = context.nodeId().equals(voter.leader());
         tickWithin(leadership != null ? QUIET_TICK_MILLIS : elected ? Controller.TICK_MILLIS : FOLLOWER_TICK_MILLIS);
+        acquaintances.follow(voter.state(), Deadline.nowMillis());
         Voter.Term term = voter.leadingTerm();
         if (leadership != null && !leadership.continuesIn(term)) {
             resign();

@@ -21,10 +21,8 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +52,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     record Surroundings(
             NodeContext context,
             Voter voter,
+            Acquaintances acquaintances,
             ObjectStore store,
             Supplier<DurableTables> tables,
             RecordKeeper.Times times,
@@ -65,10 +64,10 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private final Peers peers;
     private final Voter.Term term;
     private final Timing timing;
-    private final List<String> voters;
+
     private final Controller controller;
     private final Thread keeper;
-    private final Map<String, String> located = new HashMap<>();
+
     private final LongAdder changes;
     private final LongAdder syncs;
     private final LongAdder syncBytes;
@@ -84,7 +83,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     private volatile boolean ended;
 
     ControllerTerm(Surroundings around, Voter.Term term, List<String> voters, Timing timing) {
-        this.voters = voters;
+
         this.around = around;
         this.peers = around.context().peers();
         this.term = term;
@@ -98,6 +97,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 "controller_syncs_total", "Heartbeats and news that it sent as the controller's leader");
         syncBytes = metrics.counter("controller_sync_bytes_total", "Bytes of news in those");
         controller = new Controller(state, voters, timing, inDoubt, this, nowMillis());
+        around.acquaintances().downSinceMillis().forEach(controller::noteDownSince);
         LeaderWatch.Loss predecessor = term.predecessor();
         if (predecessor != null) {
             // It gets a short chance to answer, in case only the other voters could not reach it.
@@ -154,10 +154,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
             return;
         }
         yieldedAtMillis = nowMillis();
-        voters.stream()
-                .filter(voter -> isIn(Member.State.UP, voter))
-                .findFirst()
-                .ifPresent(around.voter()::yieldTo);
+        Thread.startVirtualThread(around.voter()::yieldLead);
     }
 
     /** Adds why the store is not answering, if it is not. */
@@ -195,11 +192,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     public void sync(Member member, ControlProtocol.Sync sync) {
         syncs.increment();
         sync.changes().forEach(change -> syncBytes.add(change.length));
-        // A voter is where the settings say: its stored address may be from before it moved.
-        if (!voters.contains(member.id())
-                && !member.nativeAddress().equals(located.put(member.id(), member.nativeAddress()))) {
-            peers.locate(member.id(), member.nativeAddress());
-        }
+        around.acquaintances().locate(member);
         peers.call(member.id(), ControlProtocol.SYNC, sync, timing.failureTimeoutMillis())
                 .whenCompleteAsync(
                         (report, failure) -> handle(current -> {

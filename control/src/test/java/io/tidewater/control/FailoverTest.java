@@ -3,6 +3,7 @@ package io.tidewater.control;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -62,6 +63,23 @@ class FailoverTest extends ClusterFixture {
         nodes.part("n1").leave(deadline);
         nodes.part("n3").leave(deadline);
         assertThat(deadline.hasPassed()).isFalse();
+    }
+
+    /** Its Raft server goes on answering here, so nothing but a handover ends its lead. */
+    @Test
+    void aLeaderThatStopsHandsTheLeadOverFirst() {
+        startWithTable();
+        String leader = nodes.leader();
+        ControlPart other = nodes.part(nodes.votersOtherThan(leader).getFirst());
+
+        await("another voter leads", () -> {
+            nodes.part(leader).retire();
+            return nodes.votersOtherThan(leader)
+                    .contains(String.valueOf(other.describe().leader()));
+        });
+        nodes.kill(leader);
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
     }
 
     @Test

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the threads that writes and short reads pass through real-time priority, for as long as they mostly sleep.
+ * Gives the threads that writes, short reads and heartbeats pass through real-time priority, for as long as they mostly sleep.
  *
  * <p>A write wakes a dozen threads in turn, and Linux may leave any of them waiting a whole tick behind a seal or the
  * compiler. A thread that is busy gains nothing from priority and would starve the rest, so it loses it.
@@ -31,7 +31,8 @@ public final class PromptThreads {
     private static final Logger LOG = LoggerFactory.getLogger(PromptThreads.class);
 
     private static final Path THREADS = Path.of("/proc/self/task");
-    private static final Pattern PROMPT = Pattern.compile("(log-sync|(log|native|reads|peers)-\\d[-\\d]*)\\s*");
+    private static final Pattern PROMPT =
+            Pattern.compile("(log-sync|controller|raft-[a-z]+|(log|native|reads|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 

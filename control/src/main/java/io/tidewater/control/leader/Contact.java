@@ -37,6 +37,7 @@ final class Contact {
     private boolean failed;
     private boolean suspected;
     private boolean everAnswered;
+    private long answeredAtMillis = NEVER;
     private boolean referred;
     private long sentAtMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
@@ -153,6 +154,12 @@ final class Contact {
         unansweredSinceMillis = millis;
     }
 
+    void downSince(long millis) {
+        if (down) {
+            changedAtMillis = millis;
+        }
+    }
+
     /** Its connections were being refused before this leader took over, so one more refusal settles it. */
     void refusedBefore(long nowMillis) {
         refusedAtMillis = nowMillis - REFUSAL_GAP_MILLIS;
@@ -181,6 +188,7 @@ final class Contact {
         referred &= report != null && answer.version() == report.version();
         everAnswered = true;
         report = answer;
+        answeredAtMillis = nowMillis;
         failed = false;
         suspected = false;
         unansweredSinceMillis = NEVER;
@@ -205,8 +213,12 @@ final class Contact {
             return;
         }
         long timeoutMillis = timing.failureTimeoutMillis();
-        long baseMillis = suspected ? timeoutMillis / 2 : timeoutMillis * (everAnswered ? 1 : FIRST_ANSWER_TIMEOUTS);
-        if (nowMillis - unansweredSinceMillis >= baseMillis + Math.max(sharedExtraMillis, extraMillis(nowMillis))) {
+        long dueMillis = unansweredSinceMillis + timeoutMillis * (everAnswered ? 1 : FIRST_ANSWER_TIMEOUTS);
+        if (suspected) {
+            // A node that is only slow is suspected too, and it has answered within the timeout.
+            dueMillis = Math.max(unansweredSinceMillis + timeoutMillis / 2, answeredAtMillis + timeoutMillis);
+        }
+        if (nowMillis >= dueMillis + Math.max(sharedExtraMillis, extraMillis(nowMillis))) {
             goDown(nowMillis);
         }
     }

@@ -151,6 +151,11 @@ public final class Controller {
         roster.noteSilence(nodeId, sinceMillis, refusing);
     }
 
+    /** The node has been down since before this leadership. */
+    public void noteDownSince(String nodeId, long sinceMillis) {
+        roster.noteDownSince(nodeId, sinceMillis);
+    }
+
     public void answered(Member member, Report report) {
         roster.answered(member.id(), member.runId(), report);
     }

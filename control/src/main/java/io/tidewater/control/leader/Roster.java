@@ -120,6 +120,13 @@ final class Roster implements Health {
         }
     }
 
+    void noteDownSince(String nodeId, long sinceMillis) {
+        Contact contact = contacts.get(nodeId);
+        if (contact != null) {
+            contact.downSince(sinceMillis);
+        }
+    }
+
     void syncAll() {
         shareExtraTime();
         quiet = true;

@@ -3,6 +3,7 @@ package io.tidewater.control.link;
 import static io.tidewater.core.Deadline.nowMillis;
 
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
@@ -92,6 +93,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     private ClusterState announced = ClusterState.UNKNOWN;
 
     private volatile ControlState published = ControlState.EMPTY;
+    private volatile ClusterState shown = ClusterState.UNKNOWN;
     private volatile @Nullable String leader;
     private volatile long syncedAtMillis;
     private volatile String waitingFor = "the controller to answer";
@@ -120,6 +122,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     public void start(CompletableFuture<Identity> mayRegister) {
         peers.serve(ControlProtocol.SYNC, this::sync);
+        peers.serve(ControlProtocol.GREET, (_, _) -> CompletableFuture.completedFuture(Empty.VALUE));
         peers.serve(
                 ControlProtocol.NEWS,
                 (version, _) ->
@@ -192,7 +195,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public ClusterState state() {
-        return published.cluster();
+        return shown;
     }
 
     @Override
@@ -385,7 +388,10 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         synchronized (link) {
             // Published first, since the new state can bring a lease into force.
             boolean registered = link.isShownIn(next);
-            published = registered ? next : published;
+            if (registered) {
+                shown = Duties.show(next, published, shown);
+                published = next;
+            }
             link.setState(next);
             if (!registered) {
                 return;

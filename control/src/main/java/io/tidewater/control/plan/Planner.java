@@ -38,8 +38,10 @@ public final class Planner {
 
     private boolean ensureRing(Predicate<String> eligible) {
         if (draft.ring().isEmpty()) {
-            List<String> ready =
-                    draft.members().keySet().stream().filter(eligible).toList();
+            List<String> ready = draft.members().keySet().stream()
+                    .filter(eligible)
+                    .filter(nodeId -> !isSpared(nodeId))
+                    .toList();
             if (ready.size() >= REPLICAS) {
                 draft.setRing(Ring.arrange(ready, nodes));
             }
@@ -55,7 +57,7 @@ public final class Planner {
         List<String> ring = new ArrayList<>(draft.ring());
         Set<String> present = new HashSet<>(ring);
         for (String nodeId : draft.members().keySet()) {
-            if (!present.contains(nodeId) && nodes.isStaying(nodeId)) {
+            if (!present.contains(nodeId) && nodes.isStaying(nodeId) && !isSpared(nodeId)) {
                 Ring.insert(ring, nodeId, nodes);
             }
         }
@@ -115,7 +117,13 @@ public final class Planner {
         return nodes.isGone(nodeId)
                 || nodes.health().isLost(nodeId)
                 || draft.ledger().draining().contains(nodeId)
+                || isSpared(nodeId)
                 || !draft.member(nodeId).roles().contains(Member.Role.INGEST);
+    }
+
+    private boolean isSpared(String nodeId) {
+        return Duties.isSpared(
+                draft.member(nodeId), Member.Role.INGEST, draft.members().values());
     }
 
     private Optional<String> chooseCommitter() {
@@ -123,7 +131,8 @@ public final class Planner {
         draft.tables().values().forEach(table -> duties.merge(table.committer(), 1, Integer::sum));
         return draft.members().values().stream()
                 .filter(member -> member.state() == Member.State.UP && nodes.isRunning(member))
-                .filter(member -> !member.roles().equals(Set.of(Member.Role.CONTROLLER)))
+                .filter(member -> member.roles().contains(Member.Role.INGEST)
+                        || member.roles().contains(Member.Role.QUERY))
                 .min(Comparator.<Member, Integer>comparing(member -> duties.getOrDefault(member.id(), 0))
                         .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
                         .thenComparing(member -> member.roles().contains(Member.Role.INGEST)))

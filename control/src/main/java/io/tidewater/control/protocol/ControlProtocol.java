@@ -30,6 +30,10 @@ public final class ControlProtocol {
     public static final Method<Empty, Empty> NUDGE =
             Method.of(103, "nudge", Method.Lane.CONTROLLER, Empty.class, Empty.class);
 
+    /** From a voter to every node, only to open the connection that it would need as leader. */
+    public static final Method<Empty, Empty> GREET =
+            Method.of(105, "greet", Method.Lane.CONTROLLER, Empty.class, Empty.class);
+
     /** From a node to the source that a sync has named: the changes after this version. */
     public static final Method<Long, News> NEWS = Method.of(104, "news", Method.Lane.CONTROL, Long.class, News.class);
 

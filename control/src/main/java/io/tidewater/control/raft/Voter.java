@@ -1,10 +1,13 @@
 package io.tidewater.control.raft;
 
+import io.tidewater.control.leader.Timing;
 import io.tidewater.control.state.ControlState;
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import java.io.FileNotFoundException;
@@ -26,10 +29,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,11 +50,13 @@ public final class Voter implements AutoCloseable {
     private static final Method<Empty, Standing> STANDING =
             Method.of(111, "voter's standing", Method.Lane.CONTROLLER, Empty.class, Standing.class);
 
-    private static final Method<Empty, Empty> TAKE_OVER =
-            Method.of(113, "take over", Method.Lane.CONTROLLER, Empty.class, Empty.class);
+    /** It carries the end of the leader's log, and the answer says whether the voter that is asked will stand. */
+    private static final Method<Standing.LogEnd, Boolean> TAKE_OVER =
+            Method.of(113, "take over", Method.Lane.CONTROLLER, Standing.LogEnd.class, Boolean.class);
 
     private static final long ROUND_MILLIS = 60;
     private static final long ASK_MILLIS = 500;
+    private static final long HANDOVER_POLL_MILLIS = 10;
     private static final long REOPEN_MILLIS = 5_000;
     private static final int MAX_QUEUED_MESSAGES = 64;
     private static final int PROBE_BYTES = 2 << 20;
@@ -75,6 +83,10 @@ public final class Voter implements AutoCloseable {
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(MAX_QUEUED_MESSAGES),
             Thread.ofPlatform().name("raft-inbound").daemon().factory());
+    /** Reads the log's end for other voters. Virtual threads would wait behind queries, and {@link #inbound} behind a sync. */
+    private final ExecutorService inquiries = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("raft-inquiries").daemon().factory());
+
     /** Released when the connection to the leader breaks, and on close. */
     private final Semaphore alarm = new Semaphore(0);
 
@@ -99,15 +111,11 @@ public final class Voter implements AutoCloseable {
 
     /** The future completes once this voter has asked the others for their answers, or has failed to start. */
     public CompletableFuture<Void> start() {
-        peers.serve(STANDING, (_, _) -> CompletableFuture.supplyAsync(this::standing, Thread::startVirtualThread));
+        peers.serve(STANDING, (_, _) -> CompletableFuture.supplyAsync(this::standing, inquiries));
         peers.serve(
                 LeaderWatch.PROBE,
                 (doubt, _) -> CompletableFuture.completedFuture(leaderWatch.hasLost(doubt.leader())));
-        peers.serve(TAKE_OVER, (_, from) -> {
-            yielding = from;
-            alarm.release();
-            return CompletableFuture.completedFuture(Empty.VALUE);
-        });
+        peers.serve(TAKE_OVER, (end, from) -> CompletableFuture.supplyAsync(() -> takeOver(from, end), inquiries));
         peers.serve(PeersRpc.RAFT, (message, _) -> receive(message));
         peers.onDisconnect(nodeId -> {
             if (nodeId.equals(leader())) {
@@ -174,9 +182,39 @@ public final class Voter implements AutoCloseable {
         return current == null ? CompletableFuture.completedFuture(false) : current.propose(change);
     }
 
-    /** Asks another voter to stand for election. If this one only stepped down, it would be the first to stand again. */
-    public void yieldTo(String voter) {
-        peers.call(voter, TAKE_OVER, Empty.VALUE, ASK_MILLIS);
+    /**
+     * Asks the first voter that is up and can win to stand for election, and says whether there was one. It blocks. If this
+     * one only stepped down, it would be the first to stand again.
+     */
+    public boolean yieldLead() {
+        RaftMember current = member;
+        return current != null
+                && successors().stream()
+                        .anyMatch(voter -> ask(
+                                        List.of(voter),
+                                        TAKE_OVER,
+                                        current.standing().end())
+                                .getOrDefault(voter, false));
+    }
+
+    /** Blocks until another voter leads, or for as long as that would take if this one just stopped. Propose nothing more. */
+    public void handOver() {
+        Deadline deadline = Deadline.afterMillis(Timing.ELECTION_MILLIS);
+        boolean yielded = false;
+        while (!deadline.hasPassed()) {
+            String leader = leader();
+            if (leader == null ? !yielded : !leader.equals(self)) {
+                return;
+            }
+            if (leader != null && !yielded) {
+                yielded = yieldLead();
+                if (!yielded && ask(successors(), STANDING, Empty.VALUE).isEmpty()) {
+                    return;
+                }
+            }
+            // Its vote may be needed, and a successor that lacks the last entry is about to get it.
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(HANDOVER_POLL_MILLIS));
+        }
     }
 
     @Override
@@ -189,6 +227,16 @@ public final class Voter implements AutoCloseable {
             Thread.currentThread().interrupt();
         }
         inbound.shutdownNow();
+        inquiries.shutdownNow();
+    }
+
+    private List<String> successors() {
+        Map<String, Member> members = state().members();
+        return voters.stream()
+                .filter(voter -> !voter.equals(self)
+                        && members.containsKey(voter)
+                        && members.get(voter).state() == Member.State.UP)
+                .toList();
     }
 
     private RaftMember running() {
@@ -206,6 +254,17 @@ public final class Voter implements AutoCloseable {
         } catch (IllegalStateException | IllegalArgumentException e) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "Voter %s is closing its log".formatted(self), e);
         }
+    }
+
+    /** One that has restarted and may not vote yet, or lacks an entry, would depose the leader and then lose. */
+    private boolean takeOver(String leader, Standing.LogEnd leaderEnd) {
+        Standing.LogEnd end = standing().end();
+        if (!leader.equals(leader()) || running().gate().needsAnswers(end) || end.compareTo(leaderEnd) < 0) {
+            return false;
+        }
+        yielding = leader;
+        alarm.release();
+        return true;
     }
 
     private CompletableFuture<PeersRpc.Envelope> receive(PeersRpc.Envelope message) {

@@ -3,6 +3,8 @@ package io.tidewater.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.control.Tables;
+import io.tidewater.control.link.NodeView;
+import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.spi.cluster.Member;
@@ -62,6 +64,34 @@ class LargeClusterTest {
         cluster.nodes.get("n0").cutFrom.addAll(List.of("n1", "n2"));
         cluster.run(700);
         assertThat(Tables.leaderCounts(cluster.state().cluster())).containsOnlyKeys("n1", "n2");
+    }
+
+    @Test
+    void aSuspectThatHasAnsweredWithinTheTimeoutIsNotDown() {
+        Contact contact = new Contact(7, false, null, Simulation.TIMING, 0);
+        ControlProtocol.Sync sync = ControlProtocol.Sync.carrying(List.of(), 7);
+        contact.sent(sync, 0);
+        contact.answered(new NodeView("n", 7).report(0), 10);
+        contact.suspect();
+        contact.sent(sync, 20);
+
+        contact.checkSilence(0, 900);
+        assertThat(contact.isDown()).isFalse();
+        contact.checkSilence(0, 1_010);
+        assertThat(contact.isDown()).isTrue();
+    }
+
+    @Test
+    void anElectionDoesNotPutOffTheReplacementOfANode() {
+        Simulation cluster = withTable(6, 30);
+        long killedAtMillis = cluster.nowMillis();
+        cluster.kill("n4");
+        cluster.run(Simulation.TIMING.replaceAfterMillis() - 1_000);
+
+        cluster.elect(0);
+        cluster.toLeader(leader -> leader.noteDownSince("n4", killedAtMillis));
+
+        cluster.runUntil("it is replaced", 3_000, () -> !cluster.state().ring().contains("n4"));
     }
 
     @Test

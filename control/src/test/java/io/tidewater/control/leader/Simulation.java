@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,8 +63,7 @@ final class Simulation {
 
         Node(String id, String zone) {
             long runId = random.nextLong();
-            member = new Member(
-                    id, runId, id + ":7402", id + ":7401", zone, Set.of(Member.Role.INGEST), Member.State.UP, false);
+            member = new Member(id, runId, id + ":7402", id + ":7401", zone, roles.apply(id), Member.State.UP, false);
             link = new NodeView(id, runId);
         }
 
@@ -99,9 +99,15 @@ final class Simulation {
     long bytes;
 
     private final Events events = new Events();
+    private final Function<String, Set<Member.Role>> roles;
     private final SimulatedController controller;
 
     Simulation(long seed, int nodeCount, int zoneCount) {
+        this(seed, nodeCount, zoneCount, _ -> Set.of(Member.Role.INGEST));
+    }
+
+    Simulation(long seed, int nodeCount, int zoneCount, Function<String, Set<Member.Role>> roles) {
+        this.roles = roles;
         random = new Random(seed);
         controller = new SimulatedController(random, TIMING, new Network());
         for (int i = 0; i < nodeCount; i++) {
@@ -318,7 +324,7 @@ final class Simulation {
         }
     }
 
-    private void toLeader(Consumer<Controller> event) {
+    void toLeader(Consumer<Controller> event) {
         events.after(random.nextLong(1, 3), () -> controller.handle(event));
     }
 }

@@ -48,6 +48,9 @@ public final class WriteGateway implements RowWriter {
     /** How long a replaced leader is given to answer a write that cannot be sent again. */
     private static final long HANDOVER_MILLIS = 1_000;
 
+    /** A leader that is unavailable and hints at no more than this is asked again, until the write's deadline. */
+    private static final long SHORT_HINT_MILLIS = 250;
+
     /** How long a status call waits for the store, which it can do without. */
     private static final long CATALOG_MILLIS = 1_000;
 
@@ -274,6 +277,13 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
+    /** Whether it is worth waiting out: the leader is changing, or has just missed its followers' answers. */
+    private static boolean isPassing(Problem problem) {
+        return problem.code() == ErrorCode.NOT_LEADER
+                || (problem.code() == ErrorCode.UNAVAILABLE
+                        && (problem.retryAfterMillis() == null || problem.retryAfterMillis() <= SHORT_HINT_MILLIS));
+    }
+
     /** One write on its way to the leader, over as many attempts as are safe. */
     private final class Forwarding {
         private final TableDefinition table;
@@ -330,8 +340,7 @@ public final class WriteGateway implements RowWriter {
                         if (problem.outcome() == Outcome.NOT_WRITTEN) {
                             uncertain.decrementAndGet();
                         }
-                        if (problem.code() == ErrorCode.NOT_LEADER
-                                || (problem.code() == ErrorCode.UNAVAILABLE && problem.retryAfterMillis() == null)) {
+                        if (isPassing(problem)) {
                             return partition;
                         }
                         giveUp(problem);

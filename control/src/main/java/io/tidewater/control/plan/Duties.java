@@ -1,0 +1,67 @@
+package io.tidewater.control.plan;
+
+import io.tidewater.control.state.ControlState;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Which of its roles a member is used in. A large cluster leaves its voters to the controller, so that no overload
+ * delays an election, and the loss of the controller's leader moves no partition and no mirror.
+ */
+public final class Duties {
+    /** With this many others in a role, three voters add little to it. */
+    private static final int MIN_OTHERS = 45;
+
+    /** So far below that, that a failure seldom changes who is used. */
+    private static final int MIN_RUNNING_OTHERS = 16;
+
+    private Duties() {}
+
+    /** The state for a node's other parts, in which members have only the roles that they are used in. */
+    @SuppressWarnings("ReferenceEquality")
+    public static ClusterState show(ControlState state, ControlState last, ClusterState lastShown) {
+        Map<String, Member> members = state.members() == last.members() ? lastShown.members() : used(state);
+        return new ClusterState(state.version(), state.incarnation(), members, state.tables());
+    }
+
+    public static Member without(Member member, Member.Role role) {
+        return new Member(
+                member.id(),
+                member.runId(),
+                member.nativeAddress(),
+                member.httpAddress(),
+                member.zone(),
+                member.roles().stream().filter(held -> held != role).collect(Collectors.toUnmodifiableSet()),
+                member.state(),
+                member.caughtUp());
+    }
+
+    static boolean isSpared(Member member, Member.Role role, Collection<Member> members) {
+        if (!member.roles().contains(Member.Role.CONTROLLER)) {
+            return false;
+        }
+        List<Member.State> others = members.stream()
+                .filter(other -> other.roles().contains(role) && !other.roles().contains(Member.Role.CONTROLLER))
+                .map(Member::state)
+                .filter(state -> state != Member.State.GONE)
+                .toList();
+        return others.size() >= MIN_OTHERS
+                && others.stream().filter(Member.State::isRunning).count() >= MIN_RUNNING_OTHERS;
+    }
+
+    private static Map<String, Member> used(ControlState state) {
+        Collection<Member> all = state.members().values();
+        Map<String, Member> used = new TreeMap<>(state.members());
+        for (Member.Role role : Set.of(Member.Role.INGEST, Member.Role.QUERY)) {
+            used.replaceAll((_, member) -> isSpared(member, role, all) ? without(member, role) : member);
+        }
+        return Collections.unmodifiableMap(used);
+    }
+}
