@@ -35,13 +35,7 @@ class CutChooserTest {
             List.of(ledBy("stale"), ledBy("current")),
             "current",
             1);
-    private final Cluster cluster = answering(
-            Cluster.class,
-            Map.of(
-                    "state",
-                    new ClusterState(1, 1, Map.of(), Map.of(1L, table)),
-                    "refresh",
-                    CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "No controller"))));
+    private final ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(1L, table));
 
     @Test
     @Timeout(60)
@@ -53,7 +47,9 @@ class CutChooserTest {
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             current.context().peers().fanout().serve(StageProtocol.CUT, (_, _, _) -> new CompletableFuture<>());
 
-            assertThatThrownBy(() -> latestOn(stale, timer)).hasMessageContaining("partition 1, led by current");
+            var noController = new TidewaterException(ErrorCode.UNAVAILABLE, "No controller");
+            assertThatThrownBy(() -> latestOn(stale, CompletableFuture.failedFuture(noController), timer))
+                    .hasMessageContaining("partition 1, led by current");
         }
     }
 
@@ -66,14 +62,15 @@ class CutChooserTest {
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             answerCuts(current, new StageProtocol.Replicated(2, new int[] {1}, new long[] {7}));
 
-            Cut cut = latestOn(stale, timer);
+            Cut cut = latestOn(stale, CompletableFuture.completedFuture(state), timer);
 
             assertThat(cut.positions()).containsExactly(5, 7);
             assertThat(cut.schemaVersion()).isEqualTo(2);
         }
     }
 
-    private Cut latestOn(LoopbackNode node, ScheduledExecutorService timer) {
+    private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed, ScheduledExecutorService timer) {
+        Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
         TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
         Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
         return new CutChooser(

@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import static io.tidewater.lake.testing.LakeCluster.await;
 import static io.tidewater.lake.testing.LakeCluster.deadline;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,8 @@ import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
@@ -239,7 +242,7 @@ class HandoffTest {
     }
 
     @Test
-    void schemaChangesKeepTheirFieldIds() {
+    void schemaChangesKeepTheirFieldIds() throws IOException {
         start(2);
         cluster.writeDurably(1, 5);
         TableDefinition second = Tables.withColumns(
@@ -264,10 +267,13 @@ class HandoffTest {
                         "1 _tidewater_partition int",
                         "2 _position long");
         LakePart.Metadata metadata = cluster.node(1).lake().lend(Tables.ID, deadline());
-        var stored = cluster.outside.open(metadata.location());
-        var lent = cluster.outside.open(metadata);
-        assertThat(lent.schemas()).hasToString(stored.schemas().toString());
-        assertThat(lent.snapshots()).containsExactlyElementsOf(stored.snapshots());
+        // The two differ only in the snapshot that the stable tag names.
+        String stableTag = "\"snapshot-id\":\\d+,\"type\":\"tag\"";
+        try (InputStream stored =
+                cluster.outside.newInputFile(metadata.location()).newStream()) {
+            assertThat(metadata.json().replaceFirst(stableTag, ""))
+                    .isEqualTo(new String(stored.readAllBytes(), UTF_8).replaceFirst(stableTag, ""));
+        }
         cluster.assertAllDurable();
     }
 

@@ -149,7 +149,7 @@ final class Answerer {
         CompletableFuture<Answer> answer = new CompletableFuture<>();
         links.inTree(call.target())
                 .enqueue(new Link.Outgoing(
-                        call, Links.silenceMillis(call.question().timeoutMillis()), answer));
+                        call, links.silenceMillis(call.question().timeoutMillis()), answer));
         links.watch();
         return answer;
     }

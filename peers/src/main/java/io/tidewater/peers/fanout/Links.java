@@ -22,6 +22,7 @@ final class Links {
     private final Traffic traffic;
     private final Map<Line, Link> links = new ConcurrentHashMap<>();
     private final AtomicBoolean watching = new AtomicBoolean();
+    private volatile long maxSilenceMillis = MAX_SILENCE_MILLIS;
 
     Links(Calls peers, ScheduledExecutorService timer, Traffic traffic) {
         this.peers = peers;
@@ -30,8 +31,12 @@ final class Links {
     }
 
     /** A short timeout must leave time to ask elsewhere. */
-    static long silenceMillis(int timeoutMillis) {
-        return Math.min(MAX_SILENCE_MILLIS, timeoutMillis / 4);
+    long silenceMillis(int timeoutMillis) {
+        return Math.min(maxSilenceMillis, timeoutMillis / 4);
+    }
+
+    void allowSilence(long millis) {
+        maxSilenceMillis = millis;
     }
 
     Link to(String neighbour, Method.Lane lane) {

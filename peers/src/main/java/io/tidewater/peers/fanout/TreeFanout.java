@@ -69,6 +69,11 @@ public final class TreeFanout implements Fanout {
         return lateNodes;
     }
 
+    /** For tests that run so many nodes on so few cores that a healthy one can be silent for a second. */
+    void allowSilence(long millis) {
+        links.allowSilence(millis);
+    }
+
     public void publishTo(Gauges metrics) {
         traffic.publishTo(metrics);
     }
@@ -108,7 +113,7 @@ public final class TreeFanout implements Fanout {
                     self,
                     deadline.remainingMillis(),
                     Payloads.encode(method.common(), common));
-            this.silenceMillis = Links.silenceMillis(question.timeoutMillis());
+            this.silenceMillis = links.silenceMillis(question.timeoutMillis());
         }
 
         void send(Map<String, P> parts, Map<String, CompletableFuture<R>> answers) {

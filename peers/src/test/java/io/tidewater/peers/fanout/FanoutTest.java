@@ -56,6 +56,7 @@ class FanoutTest {
         for (String id : IDS) {
             nodes.put(id, new LoopbackNode(id, Path.of(id), Map.of()));
             fanoutOf(id).arrange(new ClusterState(1, 1, members, Map.of()), 8);
+            fanoutOf(id).allowSilence(8_000);
             fanoutOf(id).serve(ECHO, (common, part, origin) -> switch (part) {
                 case "late" -> late;
                 case "fail" -> throw new TidewaterException(ErrorCode.POSITION_LOST, "lost on " + id);
@@ -127,7 +128,7 @@ class FanoutTest {
     @Test
     void aFrozenRelayCostsOnlyItsOwnAnswer() {
         String relay = someRelay();
-        node(ASKER).context().peers().call(relay, FREEZE, Empty.VALUE, 30_000);
+        node(ASKER).context().peers().call(relay, FREEZE, Empty.VALUE, 120_000);
         frozen.join();
         var answers = echo(Function.identity());
         assertEchoes(answers, Set.of(relay));
@@ -154,7 +155,7 @@ class FanoutTest {
         for (int question = 0; question < 400; question++) {
             long askedAt = clock.incrementAndGet();
             fanoutOf(IDS.get(question % 4))
-                    .ask(CLOCK, "", everyone, Deadline.afterMillis(30_000))
+                    .ask(CLOCK, "", everyone, Deadline.afterMillis(120_000))
                     .values()
                     .forEach(answer -> fresh.add(answer.thenApply(time -> time >= askedAt)));
         }
@@ -195,7 +196,7 @@ class FanoutTest {
     private Map<String, CompletableFuture<String>> echo(Function<String, String> partOf) {
         Map<String, String> parts = new HashMap<>();
         IDS.forEach(id -> parts.put(id, partOf.apply(id)));
-        return fanoutOf(ASKER).ask(ECHO, "hello", parts, Deadline.afterMillis(30_000));
+        return fanoutOf(ASKER).ask(ECHO, "hello", parts, Deadline.afterMillis(120_000));
     }
 
     private static void assertEchoes(Map<String, CompletableFuture<String>> answers, Set<String> except) {

@@ -12,7 +12,7 @@ class MemoryPlanTest {
     private static final long MIB = 1 << 20;
 
     @ParameterizedTest
-    @ValueSource(longs = {384, 512, 1024, 1280, 4096, 1 << 20})
+    @ValueSource(longs = {364, 384, 512, 1024, 1280, 4096, 1 << 20})
     void theDefaultsFitWithThreeEighthsAsHeap(long mebibytes) {
         MemoryPlan plan = plan(mebibytes, "0");
 
@@ -34,7 +34,7 @@ class MemoryPlanTest {
                 .isThrownBy(() -> plan(8192, "0").checkFits(1024 * MIB))
                 .withMessageContaining("-Xmx");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> plan(256, "0").checkFits(1024 * MIB))
+                .isThrownBy(() -> plan(360, "0").checkFits(1024 * MIB))
                 .withMessageEndingWith("Raise node.memory");
     }
 
