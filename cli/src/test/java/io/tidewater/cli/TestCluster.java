@@ -3,12 +3,14 @@ package io.tidewater.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.Health;
 import io.tidewater.cli.api.Http;
 import io.tidewater.cli.local.LocalCluster;
 import io.tidewater.cli.local.Plan;
 import io.tidewater.cli.local.Roster;
 import io.tidewater.core.Deadline;
 import io.tidewater.spi.testing.TestPorts;
+import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -77,9 +79,15 @@ public final class TestCluster implements AutoCloseable {
         return processes;
     }
 
-    /** Starts whichever processes are not running, and waits until all serve. */
+    /** Starts whichever processes are not running, and waits until all serve and the loss of any one leaves a quorum. */
     public void up() {
         processes.up(Deadline.afterMillis(TIMEOUT_MILLIS), _ -> {});
+        for (String node : processes.plan().nodeIds()) {
+            Waiting.await(node + " can vote", Deadline.afterMillis(TIMEOUT_MILLIS), () -> {
+                Health health = processes.healthOf(node);
+                return health.serves() && !health.body().hasNonNull("voting_waits_for");
+            });
+        }
     }
 
     /** Runs the command against this cluster. */

@@ -33,6 +33,7 @@ abstract class ClusterFixture {
 
     ClusterState startWithTable() {
         nodes.start(TestCluster.VOTERS);
+        TestCluster.VOTERS.forEach(nodes::awaitVoting);
         nodes.create(READINGS);
         return nodes.awaitLeaders();
     }

@@ -190,6 +190,11 @@ final class TestCluster implements AutoCloseable {
                                 && runId(assignment.leader()) == assignment.leaderRunId()));
     }
 
+    /** A voter registers before it has heard from all the others, and could not vote if one of those went now. */
+    void awaitVoting(String id) {
+        await(id + " takes part", () -> part(id).describe().votingTrouble() == null);
+    }
+
     void awaitWaitingFor(String id, String text) {
         await(
                 id + " waits for " + text,

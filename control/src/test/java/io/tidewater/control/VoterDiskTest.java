@@ -3,7 +3,6 @@ package io.tidewater.control;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
-import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
@@ -33,6 +32,7 @@ class VoterDiskTest extends ClusterFixture {
         nodes.saveDisk("n2");
         nodes.start("n2");
         get(nodes.cluster("n2").refresh(soon()));
+        nodes.awaitVoting("n2");
         nodes.kill("n3");
         nodes.create(NOTES);
         nodes.killAll();
@@ -64,6 +64,7 @@ class VoterDiskTest extends ClusterFixture {
         nodes.wipe(emptied);
         nodes.start(emptied);
         get(nodes.cluster(emptied).refresh(soon()));
+        nodes.awaitVoting(emptied);
 
         nodes.kill(nodes.votersOtherThan(leader).getLast());
         nodes.create(NOTES);
@@ -129,7 +130,7 @@ class VoterDiskTest extends ClusterFixture {
         }
         nodes.start("n3");
         get(nodes.cluster("n3").refresh(soon()));
-        await("n3 takes part", () -> nodes.part("n3").describe().votingTrouble() == null);
+        nodes.awaitVoting("n3");
 
         nodes.kill("n1");
         assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);

@@ -78,6 +78,10 @@ final class InProcessCluster implements AutoCloseable {
         store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
         IntStream.range(0, nodeCount).forEach(this::start);
         IntStream.range(0, nodeCount).forEach(this::awaitServing);
+        // A voter serves before it has heard from all the others, and could not vote if one of those stopped now.
+        IntStream.range(0, NODES)
+                .forEach(node ->
+                        eventually(() -> !send(request(node, "/health")).json().hasNonNull("voting_waits_for")));
     }
 
     void start(int node) {
