@@ -28,7 +28,21 @@ producer that keeps writing is never durable.
 | Keep a few milestones for each producer | Not built. Replicas hear of durability at different times and would keep different ones, so the level could fall at a failover |
 | Look through the records that are not durable (chosen) | No new state, and exact. The backlog can be millions of records, so the search takes 16,384 in a tick |
 
-A new leader can know less of the catalog than its predecessor, so it takes the highest durable mark of the replicas that it fences, and for batches of earlier
-epochs it reads the catalog. One gap is left: if
-the leader dies before its followers hear of a commit, and the store is down as well, the level reads `replicated` until the store is back.
-Refusing the call would close it, but a status call must work in an outage.
+A new leader can know less of the catalog than its predecessor. At first it took the highest durable mark of the replicas that it fenced, and read
+the catalog for batches of earlier epochs. That left a gap: the leader dies before its followers hear of a commit, and the store is down as well.
+
+| Option | Verdict |
+|---|---|
+| Refuse the call | Not built. A status call must work in an outage |
+| Give no level while it cannot be proved | Not built. It is exact and small, but released clients expect a level with every `written` |
+| A record in the log for each commit | Not built. That record would need a commit of its own |
+| Say `durable` only once a majority has fsynced the mark (chosen) | Followers already fsynced it, so it costs an answer to that, and one round of replication on a durable wait. The read of the catalog was deleted |
+
+Reading the code for this showed a second way down: a deposed leader said `replicated` from its committed records, with no lease.
+
+## A fence that went with the disks
+
+`not_written` rested on a replicated record. After the loss of all disks, an attempt that had been held up could land. A restore cannot fence
+such attempts by itself: it cannot tell a producer whose fence was lost from one that is new, and both send generation 0. So the fence has to
+reach the store. The call asks for a seal and waits up to 2 s, and its answer names the fence's level, since in an outage there is nowhere to keep it.
+A producer that opens does not wait. It settles no batch, and a job that opens thousands in turn would pay a commit for each.

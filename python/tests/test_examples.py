@@ -54,7 +54,7 @@ def test_the_http_guide(run, client):
     printed = run("bash", "-e", "-c", "".join(blocks("docs/http.md", "sh")))
 
     assert '"rows":1,"duplicate":false' in printed
-    assert '{"state":"not_written","next_sequence":1,"generation":1}' in printed
+    assert re.search(r'\{"state":"not_written","fence":"\w+","next_sequence":1,"generation":1}', printed)
     assert '"rows":[[1]]' in printed
 
 

@@ -15,9 +15,6 @@ import java.util.concurrent.CompletableFuture;
  * later table of the same name. Any thread may call.
  */
 public final class Table {
-    /** No producer gets this far, so a status call for it always fences and reports the next free sequence. */
-    private static final long UNUSED_SEQUENCE = Long.MAX_VALUE;
-
     private final TableRoute route;
     private final Session session;
     private final Router router;
@@ -63,8 +60,8 @@ public final class Table {
      */
     public Producer producer(ProducerOptions options) {
         // Both calls name a generation. One that did not could arrive late, after a retry, and fence this producer.
-        int held = Blocking.await(status(options.id(), UNUSED_SEQUENCE, 0)).generation();
-        WriteStatus taken = Blocking.await(status(options.id(), UNUSED_SEQUENCE, held));
+        int held = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, 0)).generation();
+        WriteStatus taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, held));
         Sender sender = new Sender(this, options, taken.generation(), session, router);
         Producer producer = new Producer(this, options, taken.nextSequence(), session, sender);
         session.producers().add(producer);

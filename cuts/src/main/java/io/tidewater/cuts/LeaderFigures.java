@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each figure is read first and the lease is checked afterwards, so a figure that a paused node read long ago is
  * never given out. A new leader gives none for a view or index that has not passed all that it recovered, and none for
- * durable until it has learned a catalog version that is newer than its leadership.
+ * durable until it has learned a catalog version that is newer than its leadership. Nor does durable pass what the replicas know.
  */
 final class LeaderFigures {
     static final long TICK_MILLIS = 100;
@@ -38,16 +38,27 @@ final class LeaderFigures {
         /** By partition, the epoch in which this node last learned the current catalog version. */
         volatile int[] confirmedEpochs;
 
+        /** By partition, the boundary of that version. It is written before the epoch, and read after it. */
+        volatile long[] confirmedBoundary;
+
         volatile boolean unconfirmed = true;
         volatile boolean progressed = true;
 
         TableState(int partitionCount) {
             confirmedEpochs = new int[partitionCount];
+confirmedBoundary = new long[partitionCount];
         }
 
-        synchronized void confirm(List<LedPartition> led) {
+        synchronized void confirm(List<LedPartition> led, long[] boundary) {
             int[] epochs = confirmedEpochs.clone();
-            led.forEach(one -> epochs[one.partition()] = Math.max(epochs[one.partition()], one.epoch()));
+            long[] floors = confirmedBoundary.clone();
+            for (LedPartition one : led) {
+                if (one.epoch() > epochs[one.partition()]) {
+                    epochs[one.partition()] = one.epoch();
+                    floors[one.partition()] = boundary[one.partition()];
+                }
+            }
+            confirmedBoundary = floors;
             confirmedEpochs = epochs;
             progressed = true;
         }
@@ -174,9 +185,12 @@ final class LeaderFigures {
         for (int index = 0; index < led.size(); index++) {
             LedPartition partition = led.get(index);
             long figure = progress == null ? Position.NONE : progress.positions()[partition.partition()];
+            boolean durable = stage.equals(Stage.DURABLE);
+            figure = durable ? Math.min(figure, partition.durable()) : figure;
             boolean proved = progress != null
-                    && (stage.equals(Stage.DURABLE)
+                    && (durable
                             ? confirmedEpochs[partition.partition()] == partition.epoch()
+                                    && figure >= state.confirmedBoundary[partition.partition()]
                             : figure >= partition.recovered());
             positions[index] = proved ? figure : Watermarks.UNPROVEN;
             lags[index] = state.history.lagMillis(partition.partition(), figure, now);
@@ -198,8 +212,9 @@ final class LeaderFigures {
                         : sources.catalog()
                                 .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
                                 .thenAccept(version -> {
-                                    version.close();
-                                    state.confirm(led);
+                                    try (version) {
+state.confirm(led, version.boundary());
+}
                                 }));
     }
 

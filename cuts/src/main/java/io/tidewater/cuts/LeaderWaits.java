@@ -33,7 +33,7 @@ final class LeaderWaits {
     private static final int MAX_WAITERS = 200_000;
 
     /** Its marks were checked in {@code incarnation}. A later one may have lost them, and its figures pass them all. */
-    private record Waiter(List<Token.Mark> marks, long incarnation, Stage stage, CompletableFuture<Empty> done) {}
+    private record Waiter(List<Token.Mark> marks, long incarnation, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
 
     private record Watcher(CompletableFuture<Empty> done) {}
 
@@ -86,7 +86,7 @@ final class LeaderWaits {
                     } else if (stage.isInLog()) {
                         done.complete(Empty.VALUE);
                     } else {
-                        enlist(tableId, new Waiter(marks, incarnation, stage, done));
+                        enlist(tableId, new Waiter(marks, incarnation, stage, deadline, done));
                     }
                 });
         return done;
@@ -202,10 +202,19 @@ final class LeaderWaits {
         BitSet proved = new BitSet();
         led.forEach(partition -> proved.set(partition.partition()));
         for (Waiter waiter : passed) {
-            if (waiter.marks().stream().allMatch(mark -> proved.get(mark.partition()))) {
-                waiter.done().complete(Empty.VALUE);
-            } else {
+            if (!waiter.marks().stream().allMatch(mark -> proved.get(mark.partition()))) {
                 waiter.done().completeExceptionally(notLeader());
+            } else if (waiter.stage().equals(Stage.DURABLE)) {
+                // The next leader must know it as well, with or without the store.
+                sources.logs().await(waiter.marks(), Level.DURABLE, waiter.deadline()).whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        waiter.done().complete(Empty.VALUE);
+                    } else {
+                        waiter.done().completeExceptionally(failure);
+                    }
+                });
+            } else {
+                waiter.done().complete(Empty.VALUE);
             }
         }
     }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class LeaderWaitsTest {
     private final Map<String, Object> answers = new HashMap<>(Map.of(
             "await", CompletableFuture.completedFuture(null),
-            "prove", CompletableFuture.completedFuture(List.of(new LedPartition(0, 20_001, 0, 0, 0, 0))),
+            "prove", CompletableFuture.completedFuture(List.of(new LedPartition(0, 20_001, 0, 0, 0, 0, 0))),
             "knownBoundary", new long[1]));
 
     @Test

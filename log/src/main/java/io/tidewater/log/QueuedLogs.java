@@ -160,6 +160,13 @@ final class QueuedLogs implements PartitionLogs {
         return all.answer();
     }
 
+    @Override
+    public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
+        Call<Void> call = call(deadline.remainingMillis());
+        thread.submit(() -> node.awaitDurable(tableId, partition, call), () -> call.refuse(stopped()), MARK_BYTES);
+        return call.answer();
+    }
+
     private <T> CompletableFuture<T> proof(Consumer<Consumer<T>> question, T nothing) {
         if (check("", 2 * maxQueuedBytes) != null) {
             return CompletableFuture.completedFuture(nothing);

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import java.util.concurrent.atomic.AtomicReference;
 import static io.tidewater.log.LoopbackCluster.NODES;
 import static io.tidewater.log.LoopbackCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -95,8 +96,8 @@ class LogPartTest {
         write("a", 0).join();
 
         assertThat(status("a", 0).written()).isTrue();
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, null, null, 1, 1));
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, null, null, 1, 1));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1));
         Problem late = problem(write("a", 1));
         assertThat(late.code()).isEqualTo(ErrorCode.FENCED);
         assertThat(late.generation()).isEqualTo(1);
@@ -365,11 +366,18 @@ class LogPartTest {
         }
     }
 
+    /** Asks again while the leader is without its lease. */
     private WriteStatus status(String node, long sequence) {
-        return cluster.log(node)
+        AtomicReference<WriteStatus> status = new AtomicReference<>();
+        Waiting.await("a status is given", () -> cluster.log(node)
                 .logs()
                 .status(new StatusRequest(TABLE, "p", sequence, 0, 30_000))
-                .join();
+                .handle((answer, failure) -> {
+                    status.set(answer);
+                    return answer != null || TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE;
+                })
+                .join());
+        return status.get();
     }
 
     private CompletableFuture<Void> await(String node, long position) {

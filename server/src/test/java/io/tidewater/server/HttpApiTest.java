@@ -244,7 +244,7 @@ class HttpApiTest {
             assertThat(cluster.post(node, path, Map.of("producer", "p", "sequence", 1, "generation", 0))
                             .ok()
                             .toString())
-                    .isEqualTo("{\"state\":\"not_written\",\"next_sequence\":1,\"generation\":1}");
+                    .matches("\\{\"state\":\"not_written\",\"fence\":\"(durable|replicated)\",\"next_sequence\":1,\"generation\":1}");
         }
         JsonNode late =
                 cluster.write(2, table, "producer=p&sequence=1", "{\"id\":2}").error(409, "FENCED");

@@ -56,15 +56,39 @@ class RetriesTest {
         startAll();
         assertRetriesAreDuplicates();
 
-        IntStream.range(0, NODES).forEach(cluster::stop);
-        for (int node = 1; node <= NODES; node++) {
-            Files.move(directory.resolve("n" + node), directory.resolve("lost" + node));
-        }
-        startAll();
+        loseAllDisks(directory);
+startAll();
         assertRetriesAreDuplicates();
 
         acks.add(write("level=replicated&producer=p&sequence=" + BATCHES, BATCH));
         assertRetriesAreDuplicates();
+    }
+
+    @Test
+    void aFenceOutlivesEveryDisk(@TempDir Path directory) throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        Map<String, ?> fence = Map.of("producer", "p", "sequence", 0, "generation", 0);
+        Supplier<String> level = () ->
+                answer(() -> cluster.post(0, "/v1/tables/t/status", fence)).path("fence").asText();
+        cluster.setStoreFaults("{\"down\": true}");
+        assertThat(level.get()).isEqualTo("replicated");
+        cluster.setStoreFaults("{}");
+        eventually(() -> level.get().equals("durable"));
+
+        cluster.setStoreFaults("{\"down\": true}");
+        loseAllDisks(directory);
+        cluster.setStoreFaults("{}");
+        startAll();
+        assertThat(settled(() -> cluster.write(0, "t", "producer=p&sequence=0", BATCH)).text())
+                .contains("FENCED");
+    }
+
+    private void loseAllDisks(Path directory) throws IOException {
+        IntStream.range(0, NODES).forEach(cluster::stop);
+        for (int node = 1; node <= NODES; node++) {
+            Files.move(directory.resolve("n" + node), directory.resolve("lost" + node));
+        }
     }
 
     private void assertRetriesAreDuplicates() {
@@ -98,13 +122,17 @@ class RetriesTest {
         answer(() -> cluster.post(2, "/v1/wait", Map.of("tokens", tokens, "stage", stage)));
     }
 
-    /** Repeats a request for as long as the answer says to. */
     private static JsonNode answer(Supplier<InProcessCluster.Answer> request) {
+ return settled(request).ok();
+ }
+
+ /** Repeats a request for as long as the answer says to. */
+    private static InProcessCluster.Answer settled(Supplier<InProcessCluster.Answer> request) {
         AtomicReference<InProcessCluster.Answer> last = new AtomicReference<>();
         eventually(() -> {
             last.set(request.get());
             return !List.of(429, 503, 504).contains(last.get().status());
         });
-        return last.get().ok();
+        return last.get();
     }
 }

@@ -15,6 +15,9 @@ public record StatusRequest(
         long sequence,
         @Nullable Integer generation,
         int timeoutMillis) {
+    /** No producer gets this far, so a call for it always fences and reports the next free sequence. It opens a producer. */
+    public static final long UNUSED_SEQUENCE = Long.MAX_VALUE;
+
     public StatusRequest {
         requireNonNull(producer, "producer");
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The final answer to a status call.
  *
- * @param level if written: at least replicated
+ * @param level that of the batch if it is written, and else that of the fence. It is at least replicated
  * @param token if written: covers the batch
  * @param nextSequence the producer's next free sequence
  * @param generation what its writes must carry from now on

@@ -32,6 +32,7 @@ final class Feed {
     private long durableSent;
     private boolean servingSent;
     private long synced;
+private long noted;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
     Feed(Leadership leadership, Replica replica, ReplicaLink link) {
@@ -43,6 +44,11 @@ final class Feed {
     /** The last record that the follower has fsynced. */
     long synced() {
         return synced;
+    }
+
+    /** The last record that the follower has fsynced to be durable. */
+    long noted() {
+        return noted;
     }
 
     /** Whether the follower has taken this epoch in this session. */
@@ -70,6 +76,7 @@ final class Feed {
     void restart() {
         earlierLeaseUntilMillis = leaseUntilMillis();
         synced = 0;
+noted = 0;
         step = Step.PROBE;
         link.wake(this);
     }
@@ -97,7 +104,11 @@ final class Feed {
         synced = number;
     }
 
-    void probeAgainLater() {
+    void onNoted(long number) {
+noted = number;
+}
+
+void probeAgainLater() {
         step = Step.PROBE;
         link.park(this);
         onLease();

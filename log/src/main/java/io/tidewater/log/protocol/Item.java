@@ -46,6 +46,9 @@ public record Item(PartitionId partition, int epoch, Body body) {
     /** Follower to leader: it has fsynced the leader's log this far. */
     public record Synced(long number) implements Body {}
 
+    /** Follower to leader: it has fsynced that the log is durable this far. */
+    public record Noted(long number) implements Body {}
+
     /** Follower to leader: it knows a later epoch or, with 0, has not heard of the table yet. */
     public record Refused(int fence) implements Body {}
 

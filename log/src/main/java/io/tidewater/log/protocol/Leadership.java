@@ -72,6 +72,8 @@ final class Leadership {
     private final Map<String, Writer> writers = new HashMap<>();
     private final PriorityQueue<Waiter<?>> waiters =
             new PriorityQueue<>(2, Comparator.comparingLong(Waiter::recordNumber));
+    private final PriorityQueue<Waiter<?>> durableWaiters = new PriorityQueue<>(1, waiters.comparator());
+    private final DurableSpread durable;
 
     private Phase phase = Phase.STARTING;
     private long retiredMillis;
@@ -90,6 +92,7 @@ final class Leadership {
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.votes = new long[assignment.replicas().size()];
+this.durable = new DurableSpread(replica, local.wal());
         local.shares().moveTable(partition.table.usage, replica.backlogBytes());
         replica.onShelved(this::forgetIfCommitted);
     }
@@ -109,7 +112,7 @@ final class Leadership {
 
     /** Whether time or a local sync can change anything. */
     boolean isBusy() {
-        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts() || !waiters.isEmpty());
+        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts() || !waiters.isEmpty() || !durableWaiters.isEmpty() || durable.awaitsSync());
     }
 
     void addFollower(ReplicaLink link) {
@@ -173,6 +176,17 @@ final class Leadership {
         }
     }
 
+    /** Holds an answer until a quorum knows that its record is durable. */
+    void awaitDurable(Waiter<?> waiter) {
+        if (waiter.recordNumber() <= durable.mark().recordNumber()) {
+            waiter.release();
+        } else {
+            durableWaiters.add(waiter);
+            leaders.countWaiters(1);
+            leaders.markBusy(this);
+        }
+    }
+
     void onAnswer(ReplicaLink link, Item.Body answer) {
         for (Feed feed : feeds) {
             if (!feed.link.equals(link)) {
@@ -183,7 +197,11 @@ final class Leadership {
                     feed.onSynced(number);
                     advance();
                 }
-                case Item.Holds holds -> feed.onHolds(holds.log());
+                case Item.Noted(long number) -> {
+  feed.onNoted(number);
+  advance();
+}
+case Item.Holds holds -> feed.onHolds(holds.log());
                 case Item.Refused(int fence) when fence > epoch -> partition.stopLeading();
                 default -> feed.probeAgainLater();
             }
@@ -195,6 +213,7 @@ final class Leadership {
         replica.learnDurable(mark);
         if (replica.durableNumber() > before) {
             feeds.forEach(Feed::wake);
+leaders.markBusy(this);
             advance();
         }
     }
@@ -206,6 +225,9 @@ final class Leadership {
             partition.caughtUp();
         }
         long syncedByQuorum = byQuorum(syncedHere, Feed::synced);
+        if (phase != Phase.STOPPED && durable.raise(byQuorum(durable.voteHere(), Feed::noted))) {
+            leaders.progressed(partition.table);
+        }
         if (phase == Phase.STOPPED || (phase == Phase.STARTING && (syncedByQuorum < startRecord || !mayServe()))) {
             return;
         }
@@ -222,18 +244,14 @@ final class Leadership {
             replica.setLed(lease);
             leaders.progressed(partition.table);
         }
-        while (!waiters.isEmpty() && waiters.element().recordNumber() <= replica.committedNumber()) {
-            leaders.countWaiters(-1);
-            waiters.remove().release();
-        }
+        release(waiters, replica.committedNumber());
+        release(durableWaiters, durable.mark().recordNumber());
     }
 
     void expireWaiters(long nowMillis) {
-        List<Waiter<?>> expired = new ArrayList<>();
-        if (waiters.removeIf(
-                waiter -> waiter.deadlineMillis() <= nowMillis + Timing.TICK_MILLIS && expired.add(waiter))) {
-            abandon(expired, ErrorCode.TIMEOUT, "was not replicated in time");
-        }
+        long dueMillis = nowMillis + Timing.TICK_MILLIS;
+        abandon(waiters, dueMillis, ErrorCode.TIMEOUT, "was not replicated in time");
+        abandon(durableWaiters, dueMillis, ErrorCode.TIMEOUT, "was not known to be durable in time");
     }
 
     /** Until then no other leader answers anything. */
@@ -292,7 +310,8 @@ final class Leadership {
                 recovered,
                 replica.last().position(),
                 replica.committedPosition(),
-                oldest == null ? 0 : nowMillis - oldest.sinceMillis());
+durable.mark().position(),
+oldest == null ? 0 : nowMillis - oldest.sinceMillis());
     }
 
     /** Takes no more writes, and says whether it is ready to stop. */
@@ -319,9 +338,8 @@ final class Leadership {
         writers.clear();
         replica.onShelved(_ -> {});
         feeds.forEach(Feed::stop);
-        List<Waiter<?>> left = List.copyOf(waiters);
-        waiters.clear();
-        abandon(left, ErrorCode.NOT_LEADER, "was not replicated before this node stopped leading");
+        abandon(waiters, Long.MAX_VALUE, ErrorCode.NOT_LEADER, "was not replicated before this node stopped leading");
+        abandon(durableWaiters, Long.MAX_VALUE, ErrorCode.NOT_LEADER, "was not known to be durable before this node stopped leading");
     }
 
     private boolean hasUnreplicated() {
@@ -340,7 +358,16 @@ final class Leadership {
         return assignment.isActive();
     }
 
-    private void abandon(List<Waiter<?>> abandoned, ErrorCode code, String what) {
+    private void release(PriorityQueue<Waiter<?>> queue, long throughNumber) {
+        while (!queue.isEmpty() && queue.element().recordNumber() <= throughNumber) {
+            leaders.countWaiters(-1);
+            queue.remove().release();
+        }
+    }
+
+    private void abandon(PriorityQueue<Waiter<?>> queue, long dueMillis, ErrorCode code, String what) {
+        List<Waiter<?>> abandoned = new ArrayList<>();
+        queue.removeIf(waiter -> waiter.deadlineMillis() <= dueMillis && abandoned.add(waiter));
         leaders.countWaiters(-abandoned.size());
         for (Waiter<?> waiter : abandoned) {
             waiter.abandon(

@@ -204,6 +204,14 @@ public final class LogNode {
         }
     }
 
+    /** See {@link io.tidewater.spi.log.PartitionLogs#awaitDurable}. */
+    public void awaitDurable(long tableId, int partition, Call<Void> call) {
+        Leadership leadership = serving(tableId, partition, call, false);
+        if (leadership != null) {
+            sequencer.awaitDurable(leadership, leadership.partition.replica.committedNumber(), call);
+        }
+    }
+
     /** See {@link io.tidewater.spi.log.PartitionLogs#prove}. */
     public void prove(long tableId, Consumer<List<LedPartition>> answer) {
         proofs.prove(tableId, answer);

@@ -89,7 +89,7 @@ final class Sequencer {
             if (problem != null) {
                 call.refuse(problem);
             } else {
-                WriteStatus free = new WriteStatus(false, null, null, producer.nextSequence(), producer.generation());
+                WriteStatus free = new WriteStatus(false, Level.REPLICATED, null, producer.nextSequence(), producer.generation());
                 hold(leadership, writer.lastRecord, call, free, null, false);
             }
         }
@@ -115,6 +115,21 @@ final class Sequencer {
     }
 
     void await(Leadership leadership, long position, Level level, Call<Void> call) {
+        if (level == Level.DURABLE) {
+            Replica replica = leadership.partition.replica;
+            Runnable spread = () -> awaitDurable(leadership, replica.numberHolding(position), call);
+            awaitInLog(leadership, position, level, call.before(spread));
+        } else {
+            awaitInLog(leadership, position, level, call);
+        }
+    }
+
+    void awaitDurable(Leadership leadership, long record, Call<Void> call) {
+        leadership.awaitDurable(
+                new Waiter<>(record, local.now(), call.deadlineMillis(), call.answer(), null, null, false));
+    }
+
+    private void awaitInLog(Leadership leadership, long position, Level level, Call<Void> call) {
         Replica replica = leadership.partition.replica;
         int partition = replica.id().partition();
         if (Position.epoch(position) < leadership.epoch()) {
@@ -149,7 +164,16 @@ final class Sequencer {
             Level level = position <= replica.durablePosition() ? Level.DURABLE : Level.REPLICATED;
             WriteStatus written = new WriteStatus(
                     true, level, token(leadership, position), producer.nextSequence(), producer.generation());
-            hold(leadership, writer.lastRecord, call, written, null, false);
+            long record = writer.lastRecord;
+            Runnable answer = () -> hold(leadership, record, call, written, null, false);
+            if (level == Level.DURABLE) {
+                awaitDurable(leadership, replica.numberHolding(position), call.before(answer));
+            } else if (hasLease(leadership)) {
+                answer.run();
+            } else {
+                // A later leader may have called it durable.
+                call.refuse(admission.noQuorum());
+            }
         };
         long covering = producer.positionCovering(request.sequence());
         if (producer.remembers(request.sequence()) || covering <= replica.durablePosition()) {

@@ -164,7 +164,10 @@ final class Upstream {
             case Item.Install(MemorySegment snapshot) -> {
                 return replica.install(Snapshot.decode(snapshot));
             }
-            case Item.Durable(LogMark mark) -> replica.learnDurable(mark);
+            case Item.Durable(LogMark mark) -> {
+ replica.learnDurable(mark);
+ answers.add(new Item(item.partition(), item.epoch(), new Item.Noted(replica.durableNumber())));
+}
             default -> throw new IllegalStateException("A push cannot carry " + item);
         }
         return true;

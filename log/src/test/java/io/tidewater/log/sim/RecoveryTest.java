@@ -161,8 +161,46 @@ class RecoveryTest {
         scene.controller.elect(0, "n2");
         scene.settle();
 
-        Reply<WriteStatus> status = scene.ask(listener -> scene.requests.status(scene.node(2), write, 0, listener));
-        assertThat(status.value().level()).isEqualTo(Level.DURABLE);
+        assertThat(status(scene, 2, write).value().level()).isEqualTo(Level.DURABLE);
+    }
+
+    @Test
+    void aBatchIsCalledDurableOnlyOnceTheNextLeaderWillKnowSo() {
+        Scene scene = new Scene(1);
+        scene.controller.failsOver = false;
+        Write write = scene.world.promises.newWrite(0, "p", 0, 5);
+        long position = scene.write(write, Level.REPLICATED).value().position();
+        scene.until(() -> scene.lake.durable(TABLE).getFirst().to().position() == position);
+        scene.world.network.cut(scene.node(0), scene.node(1));
+        scene.world.network.cut(scene.node(0), scene.node(2));
+        scene.until(() -> scene.node(0).log().load().backlogBytes() == 0);
+        scene.lake.down = true;
+
+        assertThat(status(scene, 0, write).is(ErrorCode.TIMEOUT)).isTrue();
+        scene.world.network.heal();
+        scene.settle();
+        assertThat(status(scene, 0, write).value().level()).isEqualTo(Level.DURABLE);
+        scene.node(0).kill();
+        scene.controller.elect(0, "n1");
+        scene.settle();
+        assertThat(status(scene, 1, write).value().level()).isEqualTo(Level.DURABLE);
+    }
+
+    @Test
+    void aLeaderWithoutItsLeaseDoesNotCallABatchMerelyReplicated() {
+        Scene scene = new Scene(1);
+        scene.lake.down = true;
+        Write write = scene.world.promises.newWrite(0, "p", 0, 5);
+        scene.write(write, Level.REPLICATED);
+        scene.world.isolate(scene.node(0));
+        scene.controller.unreachable.add("n0");
+        scene.scheduler.runFor(2_000);
+
+        assertThat(status(scene, 0, write).is(ErrorCode.UNAVAILABLE)).isTrue();
+    }
+
+    private static Reply<WriteStatus> status(Scene scene, int node, Write write) {
+        return scene.ask(listener -> scene.requests.status(scene.node(node), write, 0, listener));
     }
 
     @Test

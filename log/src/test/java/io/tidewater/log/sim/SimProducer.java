@@ -27,6 +27,7 @@ public final class SimProducer {
     private final List<Write> written = new ArrayList<>();
     private SimNode leader;
     private int generation;
+private long durableBatches;
     private int unanswered;
     private int lostTokens;
     private int uncertainWrites;
@@ -75,6 +76,9 @@ public final class SimProducer {
         }
         if (!written.isEmpty() && scheduler.chance(0.1)) {
             retryOld(scheduler.oneOf(written));
+        }
+        if (!written.isEmpty()) {
+            askLevel(written.get((int) Math.clamp(durableBatches - scheduler.between(0, 1), 0, written.size() - 1)));
         }
         if (scheduler.chance(0.1)) {
             writeWithoutName();
@@ -160,6 +164,19 @@ public final class SimProducer {
                                 ? reply.value().duplicate()
                                 : reply.problem().code().isTransient() || reply.is(ErrorCode.FENCED),
                         () -> "A retry of " + write + " got " + reply);
+            }
+        });
+    }
+
+    /** A batch that was called durable proves all before it. */
+    private void askLevel(Write write) {
+        boolean wasDurable = write.sequence < durableBatches;
+        requests.status(leader, write, generation, reply -> {
+            if (reply.problem() == null && reply.value().level() == Level.DURABLE) {
+                durableBatches = Math.max(durableBatches, write.sequence + 1);
+            } else {
+                Invariant.WATERMARKS_NEVER_GO_BACK.require(
+                        reply.problem() != null || !wasDurable, () -> "The durable " + write + " is now " + reply);
             }
         });
     }

@@ -135,6 +135,8 @@ public final class WriteEndpoints {
         if (status.level() != null && status.token() != null) {
             body.put("level", status.level().label())
                     .put("token", status.token().toString());
+        } else if (status.level() != null) {
+            body.put("fence", status.level().label());
         }
         Json.send(
                 exchange, 200, body.put("next_sequence", status.nextSequence()).put("generation", status.generation()));

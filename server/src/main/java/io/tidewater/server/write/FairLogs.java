@@ -121,6 +121,11 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
+        return logs.awaitDurable(tableId, partition, deadline);
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         return logs.await(marks, level, deadline);
     }

@@ -51,8 +51,8 @@ public final class WriteGateway implements RowWriter {
     /** A leader that is unavailable and hints at no more than this is asked again, until the write's deadline. */
     private static final long SHORT_HINT_MILLIS = 250;
 
-    /** How long a status call waits for the store, which it can do without. */
-    private static final long CATALOG_MILLIS = 1_000;
+    /** How long a status call waits for its fence to reach the store, which it can do without. */
+    private static final long FENCE_MILLIS = 2_000;
 
     private static final Method<ForwardedWrite, WriteAck> FORWARD =
             new Method<>(710, "write", Method.Lane.BULK, ForwardedWrite.CODEC, WriteAck.CODEC);
@@ -85,7 +85,7 @@ public final class WriteGateway implements RowWriter {
         node.peers().serve(FORWARD, (write, _) -> appendForwarded(write));
         node.peers().serve(FORWARD_STATUS, (request, _) -> {
             requireLeaseAsLeader();
-            return logs.status(request).thenCompose(status -> withLevel(status, request));
+            return logs.status(request).thenCompose(status -> withDurableFence(status, request));
         });
         node.peers().serve(FORWARD_RECALL, (request, _) -> logs.recall(request));
     }
@@ -189,38 +189,20 @@ public final class WriteGateway implements RowWriter {
         }
     }
 
-    /** An earlier leader may have reported a batch as durable before this node heard so. Then the store knows. */
-    private CompletableFuture<WriteStatus> withLevel(WriteStatus status, StatusRequest request) {
-        WriteStatus known = withKnownLevel(status);
-        if (known.level() != Level.REPLICATED || catalog.isStoreDown() || !isOfEarlierEpoch(known)) {
-            return CompletableFuture.completedFuture(known);
+    /** A fence that is only replicated would go with the disks, and let an old attempt in after the restore. */
+    private CompletableFuture<WriteStatus> withDurableFence(WriteStatus status, StatusRequest request) {
+        if (status.written() || request.sequence() == StatusRequest.UNUSED_SEQUENCE || catalog.isStoreDown()) {
+            return CompletableFuture.completedFuture(status);
         }
-        Deadline deadline = Deadline.afterMillis(Math.min(CATALOG_MILLIS, request.timeoutMillis() / 2));
-        return catalog.pinCurrent(request.tableId(), deadline)
-                .thenAccept(TableVersion::close)
-                .handle((_, _) -> withKnownLevel(status));
-    }
-
-    private boolean isOfEarlierEpoch(WriteStatus status) {
-        Token.Mark mark = Objects.requireNonNull(status.token()).marks().getFirst();
-        return Position.epoch(mark.position())
-                < cluster.state()
-                        .table(mark.tableId())
-                        .assignments()
-                        .get(mark.partition())
-                        .epoch();
-    }
-
-    private WriteStatus withKnownLevel(WriteStatus status) {
-        Token token = status.token();
-        boolean durable = token != null
-                && token.allMarks().allMatch(mark -> {
-                    long[] boundary = catalog.knownBoundary(mark.tableId());
-                    return boundary != null && boundary[mark.partition()] >= mark.position();
-                });
-        return status.written() && durable
-                ? new WriteStatus(true, Level.DURABLE, token, status.nextSequence(), status.generation())
-                : status;
+        int partition = PartitionId.ofProducer(
+                ProducerNames.idOf(request.producer()),
+                cluster.state().table(request.tableId()).definition().partitionCount());
+        Deadline deadline = Deadline.afterMillis(Math.min(FENCE_MILLIS, request.timeoutMillis() / 2));
+        catalog.sealNow(request.tableId());
+        return logs.awaitDurable(request.tableId(), partition, deadline)
+                .handle((_, failure) -> failure == null
+                        ? new WriteStatus(false, Level.DURABLE, null, status.nextSequence(), status.generation())
+                        : status);
     }
 
     /** Follows a written batch to a level. */

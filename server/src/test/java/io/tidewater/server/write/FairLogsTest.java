@@ -158,6 +158,11 @@ class FairLogsTest implements PartitionLogs {
     }
 
     @Override
+    public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
         throw new UnsupportedOperationException();
     }

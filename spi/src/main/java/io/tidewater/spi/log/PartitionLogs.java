@@ -25,7 +25,10 @@ public interface PartitionLogs {
     /** Whether a write would be sequenced now. If not, it is refused, or waits for a recovery without adding to the log's work. */
     boolean serves(long tableId, int partition);
 
-    /** Settles a write. A written one is reported as durable if the log has heard so, and otherwise as replicated. */
+    /**
+     * Settles a write. A written one is reported as durable once a quorum of the replicas knows so. One that is not written has
+     * a replicated fence.
+     */
     CompletableFuture<WriteStatus> status(StatusRequest request);
 
     /** Looks a sequence up and fences nothing. It fails as a write would if the batch is too old to compare. */
@@ -51,8 +54,12 @@ public interface PartitionLogs {
     CompletableFuture<long[]> provePositionsFor(long tableId, String leaderId);
 
     /**
-     * Completes once each position has survived and is replicated, or only accepted if {@code level} says so. It fails
+     * Completes once each position has survived and is replicated, or only accepted if {@code level} says so. For
+     * durable, a quorum of the replicas must know so. It fails
      * with POSITION_LOST if one lies beyond its epoch's surviving end, and with TIMEOUT at the deadline.
      */
     CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline);
+
+    /** Completes once all that the partition has replicated so far is durable, fences included. */
+    CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline);
 }

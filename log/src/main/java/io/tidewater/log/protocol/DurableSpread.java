@@ -1,0 +1,61 @@
+package io.tidewater.log.protocol;
+
+import io.tidewater.log.replica.Replica;
+import io.tidewater.log.wal.Wal;
+import io.tidewater.spi.log.LogMark;
+
+/**
+ * How far a quorum of a leader's replicas has fsynced that the log is durable. Clients are told no more than that, so every
+ * later leader knows it too, also while the store is down.
+ */
+final class DurableSpread {
+    private final Replica replica;
+    private final Wal wal;
+    private LogMark spread;
+    private long syncedHere;
+
+    /** What this node has noted last, and where its WAL ended then. */
+    private long noted;
+
+    private long notedWalEnd;
+
+    /** What the leader knows now goes to each follower with the start record, and so is on a quorum before it serves. */
+    DurableSpread(Replica replica, Wal wal) {
+        this.replica = replica;
+        this.wal = wal;
+        this.noted = replica.durableNumber();
+        this.syncedHere = noted;
+        this.spread = replica.mark(noted);
+    }
+
+    LogMark mark() {
+        return spread;
+    }
+
+    /** Whether a sync of this node's WAL can change its vote. */
+    boolean awaitsSync() {
+        return syncedHere < replica.durableNumber();
+    }
+
+    long voteHere() {
+        if (wal.synced() >= notedWalEnd) {
+            syncedHere = noted;
+        }
+        if (replica.durableNumber() > noted) {
+            noted = replica.durableNumber();
+            notedWalEnd = wal.end();
+            return voteHere();
+        }
+        return syncedHere;
+    }
+
+    /** Returns whether it rose. A record that has been trimmed has no position here, and a later one soon takes its place. */
+    boolean raise(long byQuorum) {
+        long number = Math.min(byQuorum, replica.durableNumber());
+        if (number <= spread.recordNumber() || number < replica.baseNumber()) {
+            return false;
+        }
+        spread = replica.mark(number);
+        return true;
+    }
+}
