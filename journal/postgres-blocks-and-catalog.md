@@ -24,6 +24,10 @@ without an earlier write to another. So the first read chooses a cut of every re
 messages for each table, which will show on a cluster with hundreds; with one table, a lookup in a block took 12.6 ms at
 best against 12.9 ms outside.
 
+A name must keep its meaning in a block. The first check compared the names in the statement's text with the catalog, and the planner then looked them
+up again, so a rename could come in between. A name that was new in the block was not pinned at all. Now the planner shows each name that it resolves
+to the block, through the caller's `Access`.
+
 PostgreSQL also undoes the earlier statements of a message, or of a pipeline, when a later one fails. Refusing several
 writes in a message would break every script and batch, so the error says how many took effect.
 

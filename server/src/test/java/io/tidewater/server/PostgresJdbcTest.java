@@ -216,6 +216,18 @@ class PostgresJdbcTest {
     }
 
     @Test
+    void aNameThatIsNewInABlockKeepsItsFirstMeaning() throws SQLException {
+        run("CREATE TABLE ash (n INTEGER); CREATE TABLE elm (n INTEGER); INSERT INTO ash VALUES (1)");
+        connection.setAutoCommit(false);
+        assertThat(run("SELECT n FROM ash")).containsExactly("1");
+        run(other, "ALTER TABLE ash RENAME TO tree");
+        assertThat(run("SELECT n FROM tree")).containsExactly("1");
+        run(other, "ALTER TABLE tree RENAME TO ash; ALTER TABLE elm RENAME TO tree");
+
+        assertThat(stateOf(() -> run("SELECT n FROM tree"))).isEqualTo("40001");
+    }
+
+    @Test
     void aBlockReadsEveryTableAtTheCutOfItsFirstRead() throws SQLException {
         run("CREATE TABLE early (n INTEGER); CREATE TABLE later (n INTEGER)");
         run("CREATE MATERIALIZED VIEW later_count AS SELECT n, count(*) AS c FROM later GROUP BY 1");

@@ -38,6 +38,9 @@ public interface Access {
     /** Fails with UNAUTHENTICATED once the caller's key is revoked, and with UNAVAILABLE while the node has no lease. */
     default void requireValid() {}
 
+    /** Fails if this name must stand for another table or view than the one with this ID, as it can in a PostgreSQL block. */
+    default void requireMeaning(String name, long id) {}
+
     /** Whose producers the caller's are. See {@code ProducerNames}. */
     default String principal() {
         return "";

@@ -38,6 +38,17 @@ final class Names {
             return table.findPlainView(name).orElseThrow();
         }
 
+        /** Fails unless the caller has the right on the table, and may take the name for this entry. */
+        Entry usedBy(Access access, Access.Right right) {
+            access.require(right, table);
+            switch (kind) {
+                case VIEW -> access.requireMeaning(name, view().id());
+                case PLAIN_VIEW -> access.requireMeaning(name, plainView().id());
+                default -> access.requireMeaning(name, table.id());
+            }
+            return this;
+        }
+
         Entry require(ObjectKind wanted) {
             if (kind != wanted) {
                 throw SqlErrors.invalid("%s is a %s, not a %s", name, label(kind), label(wanted));
@@ -58,9 +69,7 @@ final class Names {
 
     /** Fails with NOT_FOUND, or with FORBIDDEN if the caller lacks the right on the table. */
     Entry require(String name, Access access, Access.Right right, Deadline deadline) {
-        Entry entry = find(name, deadline).orElseThrow(() -> notFound(name, access));
-        access.require(right, entry.table());
-        return entry;
+        return find(name, deadline).orElseThrow(() -> notFound(name, access)).usedBy(access, right);
     }
 
     Optional<Entry> find(String name, Deadline deadline) {

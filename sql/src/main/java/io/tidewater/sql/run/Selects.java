@@ -235,10 +235,8 @@ final class Selects {
                 ? Optional.empty()
                 : names.findKnown(CommandParser.tableName(path))
                         .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
-                        .map(entry -> {
-                            access.require(Access.Right.READ, entry.table());
-                            return parse(entry.plainView().sql(), 0, deadline);
-                        }));
+                        .map(entry -> entry.usedBy(access, Access.Right.READ))
+.map(entry -> parse(entry.plainView().sql(), 0, deadline)));
     }
 
     private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {

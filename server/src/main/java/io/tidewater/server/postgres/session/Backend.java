@@ -1,5 +1,6 @@
 package io.tidewater.server.postgres.session;
 
+import java.util.function.BiFunction;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -86,7 +87,7 @@ final class Backend {
         Deadline deadline = deadline();
         Unrolled query = translate(sql.text(), declaredOids, parameters);
         QueryResult result =
-                atCut(sql, query.sql(), deadline, at -> execute(query.sql(), query.values(), at, deadline, cancel));
+                atCut(sql, query.sql(), deadline, (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
@@ -107,7 +108,7 @@ final class Backend {
         if (change.keyword().equals("insert") && at.isEmpty()) {
             awaitOwnWrites(text, deadline);
         }
-        try (QueryResult result = execute(text, flat.values(), at, deadline, cancel)) {
+        try (QueryResult result = execute(request(text, flat.values(), at, deadline), session.access(), cancel)) {
             WriteAck ack = result.head().write();
             if (ack != null) {
                 noteWrite(ack.token(), ack.level());
@@ -180,7 +181,7 @@ final class Backend {
                 change.sql(),
                 text,
                 deadline,
-                at -> services.sql().evaluate(request(text, parameters, at, deadline), session.access(), cancel));
+                (at, access) -> services.sql().evaluate(request(text, parameters, at, deadline), access, cancel));
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }
@@ -188,7 +189,7 @@ final class Backend {
     }
 
     /** Gives the work the cut to read at: the one that is set, the block's, or none for the newest. */
-    private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, Function<List<Token>, T> work) {
+    private <T> T atCut(Statement.Sql sql, String text, Deadline deadline, BiFunction<List<Token>, Access, T> work) {
         Block block = session.block();
         List<Token> at = session.variables().at();
         boolean atBlocksCut = block != null && at.isEmpty();
@@ -198,7 +199,8 @@ final class Backend {
             awaitOwnWrites(text, deadline);
         }
         try {
-            return work.apply(at);
+            List<Token> cut = at;
+ return block == null ? work.apply(cut, session.access()) : block.meanings.guard(session.access(), access -> work.apply(cut, access));
         } catch (TidewaterException e) {
             throw atBlocksCut
                             && e.code() == ErrorCode.INVALID_TOKEN
@@ -222,13 +224,8 @@ final class Backend {
                 null);
     }
 
-    private QueryResult execute(
-            String sql,
-            List<@Nullable Object> parameters,
-            List<Token> at,
-            Deadline deadline,
-            CompletableFuture<Void> cancel) {
-        QueryResult result = services.execute(request(sql, parameters, at, deadline), session.access(), cancel);
+    private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
+QueryResult result = services.execute(request, access, cancel);
         QueryPage.Head head = result.head();
         lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
         return result;
@@ -247,7 +244,7 @@ final class Backend {
                     deadline,
                     waiter(deadline));
         }
-        block.requireSameMeanings(named, names::contains);
+        
         return block.cutOf(named);
     }
 

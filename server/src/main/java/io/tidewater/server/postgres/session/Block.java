@@ -33,14 +33,14 @@ final class Block {
     record Savepoint(String name, Variables current, Variables lasting, int rowCount) {}
 
     final Variables before;
+final Meanings meanings = new Meanings();
     Variables lasting;
     boolean failed;
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
 
-    /** By name in lower case, the ID of the table or view that had it when the cut was chosen. */
-    private Map<String, Long> meanings = Map.of();
+    
 
     private boolean hasCut;
     private @Nullable HeldRows held;
@@ -77,30 +77,11 @@ final class Block {
                 cuts.put(tableId, choice.resultNow().cut());
             }
         });
-        meanings = meaningsIn(all);
+        meanings.learn(all);
         hasCut = true;
     }
 
-    /** Fails if a name that these tables or their views have now, and that is {@code used}, had another meaning at the cut. */
-    void requireSameMeanings(List<TableDefinition> tables, Predicate<String> used) {
-        meaningsIn(tables).forEach((name, id) -> {
-            if (used.test(name) && !meanings.getOrDefault(name, id).equals(id)) {
-                throw SqlState.SERIALIZATION_FAILURE.error(
-                        "The name %s has passed to another table or view since this block's first read; start a new block"
-                                .formatted(name));
-            }
-        });
-    }
-
-    private static Map<String, Long> meaningsIn(List<TableDefinition> tables) {
-        Map<String, Long> ids = new HashMap<>();
-        for (TableDefinition table : tables) {
-            ids.put(table.name().toLowerCase(Locale.ROOT), table.id());
-            table.plainViews().forEach(view -> ids.put(view.name().toLowerCase(Locale.ROOT), view.id()));
-            table.views().forEach(view -> ids.put(view.name().toLowerCase(Locale.ROOT), view.id()));
-        }
-        return ids;
-    }
+    
 
     /** The block's cut of those of these tables that it has. */
     Token cutOf(List<TableDefinition> tables) {
@@ -123,7 +104,7 @@ final class Block {
 
     void hold(TableDefinition table, ColumnBatch batch, Variables modes, Allowance memory) {
         requireSerial(modes, hasCut);
-        requireSameMeanings(List.of(table), table.name()::equalsIgnoreCase);
+        meanings.require(table.name(), table.id());
         held = held == null ? new HeldRows(table, memory.another()) : held;
         held.add(table, batch);
     }
