@@ -27,7 +27,8 @@ table that is loaded all the time ends up with the hour's grace. A lent snapshot
 
 Leaving the bounds out of the manifests, as 0.2.0 did, was not enough: the reader also tests each row group's footer. Bounds whose two ends have the same sign
 would do for equality, but not for `<` with a value of the other sign, so the footer has none. Tidewater's own reader finds them under keys of its own. No table
-property that stops the test was known, so stored files are written again, two at a time.
+property that stops the test was known, so stored files are written again, two at a time. Nothing in a manifest can mend a footer, and refusing to load such a
+table would stop the engines that read it rightly, so `system.files` says which files are `outdated`.
 
 ## Results
 

@@ -72,6 +72,15 @@ def fill(client: Client) -> list[uuid.UUID]:
     return ids
 
 
+def await_upgrade(client: Client) -> None:
+    """The changelog's step, after which no filter may miss a row."""
+    deadline = time.monotonic() + UPGRADE_SECONDS
+    while outdated := client.query("SELECT * FROM system.files WHERE outdated").arrow.num_rows:
+        print(f"{outdated} files are outdated")
+        assert time.monotonic() < deadline
+        time.sleep(0.2)
+
+
 def check_reads(spark: SparkSession, ids: list[uuid.UUID]) -> None:
     def count(source: str) -> int:
         return len(spark.sql(f"SELECT * FROM tw.default.{source}").collect())
@@ -83,11 +92,7 @@ def check_reads(spark: SparkSession, ids: list[uuid.UUID]) -> None:
     assert count("live.snapshots") and count("live.files")
     print("SELECT *, the tag stable, t.snapshots and t.files are right")
 
-    deadline = time.monotonic() + UPGRADE_SECONDS
-    while missed := [one for one in ids[:10] if count(f"live WHERE id = '{one}'") != 1]:
-        print(f"{len(missed)} of 10 UUIDs are missed")
-        assert time.monotonic() < deadline
-        spark.sql("REFRESH TABLE tw.default.live")
+    assert [count(f"live WHERE id = '{one}'") for one in ids[:10]] == [1] * 10
     for one in ids[:4]:
         assert count(f"live WHERE id < '{one}'") == sum(other < one for other in ids)
         assert count(f"live WHERE id >= '{one}'") == sum(other >= one for other in ids)
@@ -143,6 +148,7 @@ def main() -> None:
                 if options.written_by:
                     run(writer, "down")
                     record = run(options.command, "up")
+                    await_upgrade(client)
                 spark = start_spark(record, options.jars, options.spark_java)
                 check_reads(spark, ids)
                 check_long_job(spark, client, options.minutes)

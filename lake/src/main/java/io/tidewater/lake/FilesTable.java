@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.lake.upkeep.OutdatedFiles;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.FileEntry;
@@ -27,7 +28,8 @@ final class FilesTable implements SystemTable {
             new Field("row_count", "BIGINT"),
             new Field("size_bytes", "BIGINT"),
             new Field("writer", "TEXT"),
-            new Field("added_version", "BIGINT"));
+            new Field("added_version", "BIGINT"),
+new Field("outdated", "BOOLEAN"));
 
     private final Cluster cluster;
     private final LakeCatalog catalog;
@@ -76,6 +78,7 @@ final class FilesTable implements SystemTable {
                 file.rowCount(),
                 file.sizeBytes(),
                 file.writer(),
-                entry.addedVersion());
+                entry.addedVersion(),
+OutdatedFiles.isOutdated(table, entry));
     }
 }

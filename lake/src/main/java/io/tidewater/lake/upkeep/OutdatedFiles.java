@@ -1,5 +1,7 @@
 package io.tidewater.lake.upkeep;
 
+import java.util.stream.Stream;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -17,7 +19,7 @@ import java.util.stream.Collectors;
  * footer, by which Iceberg's Java reader skips rows that match. Only those releases listed UUID columns in a manifest's
  * statistics. One thread uses it.
  */
-final class OutdatedFiles {
+public final class OutdatedFiles {
     /** So few are rewritten at once that a table's whole history does not crowd out its fresh files. */
     private static final int AT_ONCE = 2;
 
@@ -34,13 +36,19 @@ final class OutdatedFiles {
         return searching;
     }
 
+    public static boolean isOutdated(TableDefinition table, FileEntry entry) {
+        return uuidsOf(table).anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null);
+    }
+
+    private static Stream<Column> uuidsOf(TableDefinition table) {
+        return table.schema().columns().stream().filter(column -> column.type().equals(ColumnType.UUID));
+    }
+
     /** The next few, which stay the same until they are replaced. It may block on the store. */
     List<FileEntry> next(KnownVersion version) {
-        List<Column> uuids = version.root().table().schema().columns().stream()
-                .filter(column -> column.type().equals(ColumnType.UUID))
-                .toList();
+        TableDefinition table = version.root().table();
         searching = false;
-        if (uuids.isEmpty()) {
+        if (uuidsOf(table).findAny().isEmpty()) {
             return List.of();
         }
         List<ManifestRef> manifests = version.root().manifests();
@@ -51,7 +59,7 @@ final class OutdatedFiles {
                 .limit(MAX_MANIFESTS)
                 .toList()) {
             List<FileEntry> outdated = version.entries(ref, deadline).stream()
-                    .filter(entry -> uuids.stream().anyMatch(uuid -> Bounds.of(entry.file(), uuid.fieldId()) != null))
+                    .filter(entry -> isOutdated(table, entry))
                     .limit(AT_ONCE)
                     .toList();
             if (!outdated.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.tidewater.lake.testing;
 
+import java.io.IOException;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -33,7 +34,10 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     /** While this is set, files cannot be written. */
     public volatile boolean diskFull;
 
-    /** While this is set, each key's copy is cut short until it is forgotten. */
+    /** While this is set, files cannot be merged. */
+ public volatile boolean mergesFail;
+
+/** While this is set, each key's copy is cut short until it is forgotten. */
     public volatile boolean copiesDamaged;
 
     /** The next file that is written lists these bounds too. */
@@ -74,7 +78,10 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
-        if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
+        if (mergesFail) {
+ throw new UncheckedIOException(new IOException("Merges are held back"));
+}
+if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
             throw new UncheckedIOException(new EOFException("A file is cut short"));
         }
         Map<Integer, List<Row>> days = inputs.stream()
