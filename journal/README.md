@@ -83,6 +83,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 
 | Entry | About |
 |---|---|
+| [signed-zeros](signed-zeros.md) | One answer for `min(0.0, -0.0)` on every path |
 | [sql-planning](sql-planning.md) | Splitting a statement without writing a binder |
 | [plain-queries-in-java](plain-queries-in-java.md) | Answering small and repeated queries without DuckDB |
 | [sql-confinement](sql-confinement.md) | Confining SQL and admitting queries. Its size guards have given way to the next entry |

@@ -60,7 +60,8 @@ public final class Table {
      */
     public Producer producer(ProducerOptions options) {
         // Both calls name a generation. One that did not could arrive late, after a retry, and fence this producer.
-        int held = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, 0)).generation();
+        int held = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, 0))
+                .generation();
         WriteStatus taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, held));
         Sender sender = new Sender(this, options, taken.generation(), session, router);
         Producer producer = new Producer(this, options, taken.nextSequence(), session, sender);

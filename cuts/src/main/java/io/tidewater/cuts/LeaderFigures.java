@@ -46,7 +46,7 @@ final class LeaderFigures {
 
         TableState(int partitionCount) {
             confirmedEpochs = new int[partitionCount];
-confirmedBoundary = new long[partitionCount];
+            confirmedBoundary = new long[partitionCount];
         }
 
         synchronized void confirm(List<LedPartition> led, long[] boundary) {
@@ -213,8 +213,8 @@ confirmedBoundary = new long[partitionCount];
                                 .pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))
                                 .thenAccept(version -> {
                                     try (version) {
-state.confirm(led, version.boundary());
-}
+                                        state.confirm(led, version.boundary());
+                                    }
                                 }));
     }
 

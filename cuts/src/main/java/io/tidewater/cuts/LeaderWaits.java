@@ -33,7 +33,8 @@ final class LeaderWaits {
     private static final int MAX_WAITERS = 200_000;
 
     /** Its marks were checked in {@code incarnation}. A later one may have lost them, and its figures pass them all. */
-    private record Waiter(List<Token.Mark> marks, long incarnation, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
+    private record Waiter(
+            List<Token.Mark> marks, long incarnation, Stage stage, Deadline deadline, CompletableFuture<Empty> done) {}
 
     private record Watcher(CompletableFuture<Empty> done) {}
 
@@ -206,13 +207,15 @@ final class LeaderWaits {
                 waiter.done().completeExceptionally(notLeader());
             } else if (waiter.stage().equals(Stage.DURABLE)) {
                 // The next leader must know it as well, with or without the store.
-                sources.logs().await(waiter.marks(), Level.DURABLE, waiter.deadline()).whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        waiter.done().complete(Empty.VALUE);
-                    } else {
-                        waiter.done().completeExceptionally(failure);
-                    }
-                });
+                sources.logs()
+                        .await(waiter.marks(), Level.DURABLE, waiter.deadline())
+                        .whenComplete((_, failure) -> {
+                            if (failure == null) {
+                                waiter.done().complete(Empty.VALUE);
+                            } else {
+                                waiter.done().completeExceptionally(failure);
+                            }
+                        });
             } else {
                 waiter.done().complete(Empty.VALUE);
             }

@@ -1,9 +1,9 @@
 package io.tidewater.lake;
 
-import io.tidewater.lake.upkeep.OutdatedFiles;
 import io.tidewater.core.Deadline;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.upkeep.OutdatedFiles;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
@@ -29,7 +29,7 @@ final class FilesTable implements SystemTable {
             new Field("size_bytes", "BIGINT"),
             new Field("writer", "TEXT"),
             new Field("added_version", "BIGINT"),
-new Field("outdated", "BOOLEAN"));
+            new Field("outdated", "BOOLEAN"));
 
     private final Cluster cluster;
     private final LakeCatalog catalog;
@@ -79,6 +79,6 @@ new Field("outdated", "BOOLEAN"));
                 file.sizeBytes(),
                 file.writer(),
                 entry.addedVersion(),
-OutdatedFiles.isOutdated(table, entry));
+                OutdatedFiles.isOutdated(table, entry));
     }
 }

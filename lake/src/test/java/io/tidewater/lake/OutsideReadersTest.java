@@ -1,7 +1,5 @@
 package io.tidewater.lake;
 
-import io.tidewater.spi.sql.Access;
-import io.tidewater.spi.sql.SystemTable;
 import static io.tidewater.lake.testing.LakeCluster.await;
 import static io.tidewater.lake.testing.LakeCluster.deadline;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +18,8 @@ import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.SystemTable;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.List;
@@ -136,24 +136,26 @@ class OutsideReadersTest {
                 Tables.readings(1), List.of(Tables.KEY, Tables.TIME, new Column(5, "id", ColumnType.UUID, true)));
         try (LakeCluster cluster = new LakeCluster(directory, 1, table, "compaction.enabled", "false")) {
             cluster.node(0).files().mergesFail = true;
- cluster.writeDurably(0, 1);
+            cluster.writeDurably(0, 1);
             cluster.node(0).files().moreBounds.set(List.of(new ColumnBounds(5, 0, null, null)));
             cluster.writeDurably(0, 2, 3);
- assertThat(outdated(cluster)).containsExactlyInAnyOrder(false, true);
- cluster.node(0).files().mergesFail = false;
+            assertThat(outdated(cluster)).containsExactlyInAnyOrder(false, true);
+            cluster.node(0).files().mergesFail = false;
 
             await("a file is rewritten", () -> cluster.currentFiles().stream().anyMatch(file -> file.level() > 0));
 
             assertThat(cluster.currentFiles())
                     .extracting(file -> file.rowCount() + " at level " + file.level())
                     .containsExactlyInAnyOrder("1 at level 0", "2 at level 1");
- assertThat(outdated(cluster)).containsExactly(false, false);
- cluster.assertAllDurable(); } }
+            assertThat(outdated(cluster)).containsExactly(false, false);
+            cluster.assertAllDurable();
+        }
+    }
 
- private static List<Object> outdated(LakeCluster cluster) {
-   SystemTable files = cluster.node(0).lake().systemTables().getFirst();
-   try (var rows = files.rows(Access.ALL, LakeCluster.deadline())) {
-     return rows.map(List::getLast).toList();
-   }
- }
+    private static List<Object> outdated(LakeCluster cluster) {
+        SystemTable files = cluster.node(0).lake().systemTables().getFirst();
+        try (var rows = files.rows(Access.ALL, LakeCluster.deadline())) {
+            return rows.map(List::getLast).toList();
+        }
+    }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import java.util.concurrent.atomic.AtomicReference;
 import static io.tidewater.log.LoopbackCluster.NODES;
 import static io.tidewater.log.LoopbackCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -369,14 +369,17 @@ class LogPartTest {
     /** Asks again while the leader is without its lease. */
     private WriteStatus status(String node, long sequence) {
         AtomicReference<WriteStatus> status = new AtomicReference<>();
-        Waiting.await("a status is given", () -> cluster.log(node)
-                .logs()
-                .status(new StatusRequest(TABLE, "p", sequence, 0, 30_000))
-                .handle((answer, failure) -> {
-                    status.set(answer);
-                    return answer != null || TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE;
-                })
-                .join());
+        Waiting.await(
+                "a status is given",
+                () -> cluster.log(node)
+                        .logs()
+                        .status(new StatusRequest(TABLE, "p", sequence, 0, 30_000))
+                        .handle((answer, failure) -> {
+                            status.set(answer);
+                            return answer != null
+                                    || TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE;
+                        })
+                        .join());
         return status.get();
     }
 

@@ -134,11 +134,11 @@ final class Freezer implements Interposer {
             }
 
             @Override
-    public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
-        return real.awaitDurable(tableId, partition, deadline);
-    }
+            public CompletableFuture<Void> awaitDurable(long tableId, int partition, Deadline deadline) {
+                return real.awaitDurable(tableId, partition, deadline);
+            }
 
-    @Override
+            @Override
             public CompletableFuture<Void> await(List<Token.Mark> marks, Level level, Deadline deadline) {
                 return whollyFrozen && marks.stream().anyMatch(mark -> mark.partition() == frozen)
                         ? new CompletableFuture<>()

@@ -244,7 +244,8 @@ class HttpApiTest {
             assertThat(cluster.post(node, path, Map.of("producer", "p", "sequence", 1, "generation", 0))
                             .ok()
                             .toString())
-                    .matches("\\{\"state\":\"not_written\",\"fence\":\"(durable|replicated)\",\"next_sequence\":1,\"generation\":1}");
+                    .matches(
+                            "\\{\"state\":\"not_written\",\"fence\":\"(durable|replicated)\",\"next_sequence\":1,\"generation\":1}");
         }
         JsonNode late =
                 cluster.write(2, table, "producer=p&sequence=1", "{\"id\":2}").error(409, "FENCED");

@@ -119,6 +119,43 @@ class MirroredReadsTest {
         assertThatThrownBy(() -> client.query(read.apply(1))).hasMessageContaining("no table");
     }
 
+    @Test
+    void aZeroThatStandsForSeveralHasNoSignOnAnyPath() {
+        client.query("CREATE TABLE zeros (k BIGINT, ts TIMESTAMP, x DOUBLE, r REAL) WITH (key = 'k', time = 'ts')");
+        client.query("CREATE MATERIALIZED VIEW lows AS SELECT k, min(x) AS x, max(r) AS r FROM zeros GROUP BY 1");
+        Supplier<Token> write = () -> client.query(
+                        "INSERT INTO zeros SELECT k, $1, x::DOUBLE, x::REAL FROM range(%d) t(k), (VALUES ('-0.0'), ('0.0')) v(x)"
+                                .formatted(KEYS),
+                        start)
+                .write()
+                .orElseThrow()
+                .token();
+        write.get();
+        List<String> mirrored = List.of(
+                "SELECT min(x), max(r) FROM zeros WHERE k = %d",
+                "SELECT x, r FROM lows WHERE k = %d",
+                "SELECT min(-x), max(-r) FROM zeros WHERE k = %d",
+                "SELECT min(x)::TEXT, max(r)::TEXT FROM zeros WHERE k = %d");
+        mirrored.forEach(sql -> compareUntilMirrored(key -> Query.of(sql.formatted(key)), write));
+
+        List<String> others = List.of(
+                "SELECT DISTINCT x, r FROM zeros ORDER BY x",
+                "SELECT min(x) OVER w, max(-r) OVER w FROM zeros WINDOW w AS (ORDER BY signbit(x) DESC) LIMIT 1",
+                "SELECT x, -r FROM zeros WHERE k = %d AND ts > TIMESTAMP '2000-01-01' GROUP BY ALL",
+                "SELECT x, r FROM zeros UNION SELECT -x, -r FROM zeros ORDER BY 1",
+                "SELECT min(x)::TEXT, max(r)::TEXT FROM zeros",
+                "WITH a AS (FROM zeros), b AS (SELECT min(x) AS m, max(r) AS n FROM a) SELECT m::TEXT, n::TEXT FROM b");
+        for (String sql : Stream.concat(mirrored.stream(), others.stream()).toList()) {
+            assertThat(client.query(sql.formatted(1)).toList())
+                    .as(sql)
+                    .extracting(row -> row.get(0) + " " + row.get(1))
+                    .containsExactly("0.0 0.0");
+        }
+        assertThat(client.query("SELECT x FROM zeros WHERE signbit(x) LIMIT 1").toList())
+                .extracting(row -> row.get(0))
+                .containsExactly(-0.0);
+    }
+
     private String create(String keyType) {
         String table = "t_" + keyType.toLowerCase(Locale.ROOT);
         client.query(

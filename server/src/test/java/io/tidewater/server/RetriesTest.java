@@ -57,7 +57,7 @@ class RetriesTest {
         assertRetriesAreDuplicates();
 
         loseAllDisks(directory);
-startAll();
+        startAll();
         assertRetriesAreDuplicates();
 
         acks.add(write("level=replicated&producer=p&sequence=" + BATCHES, BATCH));
@@ -69,8 +69,9 @@ startAll();
         cluster = new InProcessCluster(directory, Map.of());
         cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
         Map<String, ?> fence = Map.of("producer", "p", "sequence", 0, "generation", 0);
-        Supplier<String> level = () ->
-                answer(() -> cluster.post(0, "/v1/tables/t/status", fence)).path("fence").asText();
+        Supplier<String> level = () -> answer(() -> cluster.post(0, "/v1/tables/t/status", fence))
+                .path("fence")
+                .asText();
         cluster.setStoreFaults("{\"down\": true}");
         assertThat(level.get()).isEqualTo("replicated");
         cluster.setStoreFaults("{}");
@@ -80,7 +81,8 @@ startAll();
         loseAllDisks(directory);
         cluster.setStoreFaults("{}");
         startAll();
-        assertThat(settled(() -> cluster.write(0, "t", "producer=p&sequence=0", BATCH)).text())
+        assertThat(settled(() -> cluster.write(0, "t", "producer=p&sequence=0", BATCH))
+                        .text())
                 .contains("FENCED");
     }
 
@@ -123,10 +125,10 @@ startAll();
     }
 
     private static JsonNode answer(Supplier<InProcessCluster.Answer> request) {
- return settled(request).ok();
- }
+        return settled(request).ok();
+    }
 
- /** Repeats a request for as long as the answer says to. */
+    /** Repeats a request for as long as the answer says to. */
     private static InProcessCluster.Answer settled(Supplier<InProcessCluster.Answer> request) {
         AtomicReference<InProcessCluster.Answer> last = new AtomicReference<>();
         eventually(() -> {

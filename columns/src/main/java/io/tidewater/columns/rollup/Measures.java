@@ -168,11 +168,11 @@ final class Measures {
             }
         }
 
-        /** Every NaN becomes the one that is greater than all numbers, as in DuckDB. */
+        /** Every NaN becomes the one that is greater than all numbers, as in DuckDB. Adding zero drops the sign of a zero. */
         private long canonical(long bits) {
             return isSingle()
-                    ? Float.floatToIntBits(Float.intBitsToFloat((int) bits))
-                    : Double.doubleToLongBits(Double.longBitsToDouble(bits));
+                    ? Float.floatToIntBits(Float.intBitsToFloat((int) bits) + 0f)
+                    : Double.doubleToLongBits(Double.longBitsToDouble(bits) + 0d);
         }
 
         /** Turns floating-point bits into a whole number of the same order, and back. */

@@ -1,7 +1,5 @@
 package io.tidewater.lake.upkeep;
 
-import java.util.stream.Stream;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
@@ -9,10 +7,12 @@ import io.tidewater.lake.catalog.KnownVersion;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.ManifestRef;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the files that must be written again because release 0.2.0 or an earlier one gave their UUIDs bounds in the

@@ -1,6 +1,5 @@
 package io.tidewater.lake.testing;
 
-import java.io.IOException;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -12,6 +11,7 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.EOFException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,9 +35,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     public volatile boolean diskFull;
 
     /** While this is set, files cannot be merged. */
- public volatile boolean mergesFail;
+    public volatile boolean mergesFail;
 
-/** While this is set, each key's copy is cut short until it is forgotten. */
+    /** While this is set, each key's copy is cut short until it is forgotten. */
     public volatile boolean copiesDamaged;
 
     /** The next file that is written lists these bounds too. */
@@ -79,9 +79,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
         if (mergesFail) {
- throw new UncheckedIOException(new IOException("Merges are held back"));
-}
-if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
+            throw new UncheckedIOException(new IOException("Merges are held back"));
+        }
+        if (inputs.stream().anyMatch(path -> path.toFile().length() == 0)) {
             throw new UncheckedIOException(new EOFException("A file is cut short"));
         }
         Map<Integer, List<Row>> days = inputs.stream()

@@ -1,7 +1,7 @@
 package io.tidewater.log.protocol;
 
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -135,7 +135,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
             case Refused(int fence) -> out.writeByte(8).writeInt(fence);
             case Item.Serving() -> out.writeByte(15);
             case Item.Through(long number) -> out.writeByte(16).writeLong(number);
-case Item.Noted(long number) -> out.writeByte(17).writeLong(number);
+            case Item.Noted(long number) -> out.writeByte(17).writeLong(number);
             case Fence() -> out.writeByte(9);
             case Fenced(LogSummary log, LogMark durable, boolean counts, List<Item.Lease> leases) -> {
                 writeSummary(log, out.writeByte(10));
@@ -177,7 +177,7 @@ case Item.Noted(long number) -> out.writeByte(17).writeLong(number);
             case 14 -> new Item.Shelve(new ShelfCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));
             case 15 -> new Item.Serving();
             case 16 -> new Item.Through(in.readLong());
-case 17 -> new Item.Noted(in.readLong());
+            case 17 -> new Item.Noted(in.readLong());
             default -> throw new IllegalArgumentException("No log item has tag " + tag);
         };
     }

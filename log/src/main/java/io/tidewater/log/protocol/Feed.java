@@ -32,7 +32,7 @@ final class Feed {
     private long durableSent;
     private boolean servingSent;
     private long synced;
-private long noted;
+    private long noted;
     private long earlierLeaseUntilMillis = Long.MIN_VALUE;
 
     Feed(Leadership leadership, Replica replica, ReplicaLink link) {
@@ -76,7 +76,7 @@ private long noted;
     void restart() {
         earlierLeaseUntilMillis = leaseUntilMillis();
         synced = 0;
-noted = 0;
+        noted = 0;
         step = Step.PROBE;
         link.wake(this);
     }
@@ -105,10 +105,10 @@ noted = 0;
     }
 
     void onNoted(long number) {
-noted = number;
-}
+        noted = number;
+    }
 
-void probeAgainLater() {
+    void probeAgainLater() {
         step = Step.PROBE;
         link.park(this);
         onLease();

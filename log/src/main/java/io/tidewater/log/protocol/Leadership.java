@@ -92,7 +92,7 @@ final class Leadership {
         this.notBeforeMillis = notBeforeMillis;
         this.quorum = assignment.replicas().size() / 2 + 1;
         this.votes = new long[assignment.replicas().size()];
-this.durable = new DurableSpread(replica, local.wal());
+        this.durable = new DurableSpread(replica, local.wal());
         local.shares().moveTable(partition.table.usage, replica.backlogBytes());
         replica.onShelved(this::forgetIfCommitted);
     }
@@ -112,7 +112,12 @@ this.durable = new DurableSpread(replica, local.wal());
 
     /** Whether time or a local sync can change anything. */
     boolean isBusy() {
-        return phase != Phase.STOPPED && (hasUnreplicated() || !partition.counts() || !waiters.isEmpty() || !durableWaiters.isEmpty() || durable.awaitsSync());
+        return phase != Phase.STOPPED
+                && (hasUnreplicated()
+                        || !partition.counts()
+                        || !waiters.isEmpty()
+                        || !durableWaiters.isEmpty()
+                        || durable.awaitsSync());
     }
 
     void addFollower(ReplicaLink link) {
@@ -198,10 +203,10 @@ this.durable = new DurableSpread(replica, local.wal());
                     advance();
                 }
                 case Item.Noted(long number) -> {
-  feed.onNoted(number);
-  advance();
-}
-case Item.Holds holds -> feed.onHolds(holds.log());
+                    feed.onNoted(number);
+                    advance();
+                }
+                case Item.Holds holds -> feed.onHolds(holds.log());
                 case Item.Refused(int fence) when fence > epoch -> partition.stopLeading();
                 default -> feed.probeAgainLater();
             }
@@ -213,7 +218,7 @@ case Item.Holds holds -> feed.onHolds(holds.log());
         replica.learnDurable(mark);
         if (replica.durableNumber() > before) {
             feeds.forEach(Feed::wake);
-leaders.markBusy(this);
+            leaders.markBusy(this);
             advance();
         }
     }
@@ -310,8 +315,8 @@ leaders.markBusy(this);
                 recovered,
                 replica.last().position(),
                 replica.committedPosition(),
-durable.mark().position(),
-oldest == null ? 0 : nowMillis - oldest.sinceMillis());
+                durable.mark().position(),
+                oldest == null ? 0 : nowMillis - oldest.sinceMillis());
     }
 
     /** Takes no more writes, and says whether it is ready to stop. */
@@ -339,7 +344,11 @@ oldest == null ? 0 : nowMillis - oldest.sinceMillis());
         replica.onShelved(_ -> {});
         feeds.forEach(Feed::stop);
         abandon(waiters, Long.MAX_VALUE, ErrorCode.NOT_LEADER, "was not replicated before this node stopped leading");
-        abandon(durableWaiters, Long.MAX_VALUE, ErrorCode.NOT_LEADER, "was not known to be durable before this node stopped leading");
+        abandon(
+                durableWaiters,
+                Long.MAX_VALUE,
+                ErrorCode.NOT_LEADER,
+                "was not known to be durable before this node stopped leading");
     }
 
     private boolean hasUnreplicated() {

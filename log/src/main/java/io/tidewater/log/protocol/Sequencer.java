@@ -89,7 +89,8 @@ final class Sequencer {
             if (problem != null) {
                 call.refuse(problem);
             } else {
-                WriteStatus free = new WriteStatus(false, Level.REPLICATED, null, producer.nextSequence(), producer.generation());
+                WriteStatus free =
+                        new WriteStatus(false, Level.REPLICATED, null, producer.nextSequence(), producer.generation());
                 hold(leadership, writer.lastRecord, call, free, null, false);
             }
         }

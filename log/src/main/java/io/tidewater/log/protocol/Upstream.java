@@ -165,9 +165,9 @@ final class Upstream {
                 return replica.install(Snapshot.decode(snapshot));
             }
             case Item.Durable(LogMark mark) -> {
- replica.learnDurable(mark);
- answers.add(new Item(item.partition(), item.epoch(), new Item.Noted(replica.durableNumber())));
-}
+                replica.learnDurable(mark);
+                answers.add(new Item(item.partition(), item.epoch(), new Item.Noted(replica.durableNumber())));
+            }
             default -> throw new IllegalStateException("A push cannot carry " + item);
         }
         return true;

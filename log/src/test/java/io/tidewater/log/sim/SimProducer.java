@@ -27,7 +27,7 @@ public final class SimProducer {
     private final List<Write> written = new ArrayList<>();
     private SimNode leader;
     private int generation;
-private long durableBatches;
+    private long durableBatches;
     private int unanswered;
     private int lostTokens;
     private int uncertainWrites;

@@ -9,4 +9,10 @@ package io.tidewater.spi.log;
  * @param unreplicatedMillis how long the oldest accepted row has waited to be replicated
  */
 public record LedPartition(
-        int partition, int epoch, long recovered, long accepted, long replicated, long durable, long unreplicatedMillis) {}
+        int partition,
+        int epoch,
+        long recovered,
+        long accepted,
+        long replicated,
+        long durable,
+        long unreplicatedMillis) {}

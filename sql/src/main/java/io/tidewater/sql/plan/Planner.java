@@ -147,7 +147,8 @@ public final class Planner {
                 .rewriteExpressions(Planner::narrowExists)
                 .rewrite(block -> BlockPlanner.plan(block, context));
         List<Read> reads = List.copyOf(context.reads());
-        return new Plan(binder.print(planned), reads, columns, StepPlanner.plan(planned, reads, columns));
+        String sql = binder.print(UnsignedZeros.apply(planned, reads, columns, binder));
+        return new Plan(sql, reads, columns, StepPlanner.plan(planned, reads, columns));
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {

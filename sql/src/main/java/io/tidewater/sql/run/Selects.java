@@ -236,7 +236,7 @@ final class Selects {
                 : names.findKnown(CommandParser.tableName(path))
                         .filter(entry -> entry.kind() == ObjectKind.PLAIN_VIEW)
                         .map(entry -> entry.usedBy(access, Access.Right.READ))
-.map(entry -> parse(entry.plainView().sql(), 0, deadline)));
+                        .map(entry -> parse(entry.plainView().sql(), 0, deadline)));
     }
 
     private Map<String, Entry> lookUp(ParsedSelect statement, Access access, Deadline deadline) {

@@ -1,6 +1,5 @@
 package io.tidewater.server.postgres.session;
 
-import java.util.function.BiFunction;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -29,8 +28,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -86,8 +85,11 @@ final class Backend {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
         Unrolled query = translate(sql.text(), declaredOids, parameters);
-        QueryResult result =
-                atCut(sql, query.sql(), deadline, (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel));
+        QueryResult result = atCut(
+                sql,
+                query.sql(),
+                deadline,
+                (at, access) -> execute(request(query.sql(), query.values(), at, deadline), access, cancel));
         return new Rows(result.head().columns(), () -> explaining(sql, result::next), cancel);
     }
 
@@ -200,7 +202,9 @@ final class Backend {
         }
         try {
             List<Token> cut = at;
- return block == null ? work.apply(cut, session.access()) : block.meanings.guard(session.access(), access -> work.apply(cut, access));
+            return block == null
+                    ? work.apply(cut, session.access())
+                    : block.meanings.guard(session.access(), access -> work.apply(cut, access));
         } catch (TidewaterException e) {
             throw atBlocksCut
                             && e.code() == ErrorCode.INVALID_TOKEN
@@ -225,7 +229,7 @@ final class Backend {
     }
 
     private QueryResult execute(QueryRequest request, Access access, CompletableFuture<Void> cancel) {
-QueryResult result = services.execute(request, access, cancel);
+        QueryResult result = services.execute(request, access, cancel);
         QueryPage.Head head = result.head();
         lastCut = head.cut().cuts().isEmpty() ? lastCut : head.cut();
         return result;
@@ -244,7 +248,7 @@ QueryResult result = services.execute(request, access, cancel);
                     deadline,
                     waiter(deadline));
         }
-        
+
         return block.cutOf(named);
     }
 

@@ -12,14 +12,12 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction block. It reads every table at the cut that its first read chose, and holds its writes until it commits. */
@@ -33,14 +31,12 @@ final class Block {
     record Savepoint(String name, Variables current, Variables lasting, int rowCount) {}
 
     final Variables before;
-final Meanings meanings = new Meanings();
+    final Meanings meanings = new Meanings();
     Variables lasting;
     boolean failed;
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<Long, Cut> cuts = new HashMap<>();
-
-    
 
     private boolean hasCut;
     private @Nullable HeldRows held;
@@ -80,8 +76,6 @@ final Meanings meanings = new Meanings();
         meanings.learn(all);
         hasCut = true;
     }
-
-    
 
     /** The block's cut of those of these tables that it has. */
     Token cutOf(List<TableDefinition> tables) {

@@ -2,9 +2,9 @@ package io.tidewater.server.postgres.session;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.server.postgres.wire.SqlState;
 import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
