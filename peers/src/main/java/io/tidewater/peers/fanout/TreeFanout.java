@@ -60,6 +60,9 @@ public final class TreeFanout implements Fanout {
     }
 
     @Override
+public boolean isDirect() { return tree.equals(Tree.DIRECT); }
+
+@Override
     public boolean isRelay(String nodeId) {
         return tree.isRelay(nodeId);
     }

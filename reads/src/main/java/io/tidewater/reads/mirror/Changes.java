@@ -7,50 +7,59 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-
 /**
- * A root's latest entries, numbered, from which its branches get those that they lack. A new branch also gets the root's rows, some
- * parts in each round, and takes later entries only for the parts that it has. It does no I/O, and one thread owns it.
+ * Lets other nodes copy a mirror while it changes. A copy gets some parts of the rows in each step, and the entries that have
+ * come meanwhile for the parts that it has. It does no I/O and reads no clock, and one thread owns it.
  */
 final class Changes {
-    /** A branch that is further behind starts again. */
+    /** All copies together get about {@link #STEP_BYTES} of rows in this time, so that reads go on beside them. */
+    static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final int STEP_BYTES = 512 << 10;
+
+    /** A copy that is further behind, or has not asked for longer, starts again. */
     private static final long MAX_KEPT_BYTES = 16 << 20;
 
-    /** All new branches together get about this much in a round, so that reads go on beside them. */
-    private static final int LOAD_BYTES = 1 << 20;
+    private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** How far a branch has got: so many of one root's entries, and so many parts of its rows. */
-    record Place(long rootId, long count, int parts) {
+    /** How far a copy has got: so many of one mirror's entries, and so many parts of its rows. */
+    record Place(long mirrorId, long count, int parts) {
         static final Place START = new Place(0, 0, 0);
     }
 
-    /** What takes a branch to a place. {@code rows} are the entries of its new parts. */
+    /** What takes a copy to a place. {@code rows} are the entries of its new parts. */
     record Update(Place place, List<byte[]> entries, byte[] rows) {
-        void applyTo(RowsByKey branch, Place before) {
-            entries.forEach(some -> branch.add(some, some.length, before.parts()));
-            branch.add(rows, rows.length, RowsByKey.PARTS);
+        void applyTo(RowsByKey copy, Place before) {
+            entries.forEach(some -> copy.add(some, some.length, before.parts()));
+            copy.add(rows, rows.length, RowsByKey.PARTS);
         }
     }
 
-    private final long rootId;
+    private final long mirrorId;
     private final Deque<byte[]> kept = new ArrayDeque<>();
     private long keptBytes;
     private long count;
-    private boolean hasBranches;
-    private int loadedBytes;
+    private boolean isCopied;
+    private long stepNanos;
+    private int stepBytes;
 
-    Changes(long rootId) {
-        this.rootId = rootId;
+    Changes(long mirrorId) {
+        this.mirrorId = mirrorId;
     }
 
-    void nextRound() {
-        loadedBytes = 0;
+    void tick(long nowNanos) {
+        if (isCopied && nowNanos - stepNanos > KEEP_NANOS) {
+            isCopied = false;
+            kept.clear();
+            keptBytes = 0;
+        }
     }
 
     void add(byte[] entries) {
         count++;
-        if (hasBranches) {
+        if (isCopied) {
             kept.add(entries);
             // An array's own size counts, or tiny ones would be too many.
             keptBytes += entries.length + 32;
@@ -60,12 +69,16 @@ final class Changes {
         }
     }
 
-    /** Null if the place is another root's, or too far back. */
+    /** Null if the place is another mirror's, or too far back. */
     @Nullable
-    Update after(Place place, RowsByKey root) {
-        hasBranches = true;
+    Update after(Place place, RowsByKey original, long nowNanos) {
+        if (!isCopied || nowNanos - stepNanos >= STEP_NANOS) {
+            isCopied = true;
+            stepNanos = nowNanos;
+            stepBytes = 0;
+        }
         long lacking = place.parts() == 0 ? 0 : count - place.count();
-        if (place.parts() > 0 && (place.rootId() != rootId || lacking > kept.size())) {
+        if (place.parts() > 0 && (place.mirrorId() != mirrorId || lacking > kept.size())) {
             return null;
         }
         byte[][] entries = new byte[(int) lacking][];
@@ -75,10 +88,11 @@ final class Changes {
         }
         Bytes rows = new Bytes();
         int parts = place.parts();
-        while (parts < RowsByKey.PARTS && loadedBytes + rows.at < LOAD_BYTES) {
-            root.writePart(parts++, rows);
+        while (parts < RowsByKey.PARTS && stepBytes + rows.at < STEP_BYTES) {
+            original.writePart(parts++, rows);
         }
-        loadedBytes += rows.at;
-        return new Update(new Place(rootId, count, parts), Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
+        stepBytes += rows.at;
+        return new Update(
+                new Place(mirrorId, count, parts), Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
     }
 }

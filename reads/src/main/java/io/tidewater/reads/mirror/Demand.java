@@ -19,7 +19,8 @@ final class Demand {
     /** At this many a second, a node's own mirror costs less than asking an owner does. */
     private static final int LOCAL_READS_PER_SECOND = 200;
 
-    private static final long FIRST_REST_MILLIS = 2_000;
+    private static final long CANCELLED_REST_MILLIS = 200;
+private static final long FIRST_REST_MILLIS = 2_000;
     private static final long MAX_REST_MILLIS = 600_000;
 
     private static final class Period {
@@ -115,7 +116,10 @@ final class Demand {
                 + Math.min(MAX_REST_MILLIS, FIRST_REST_MILLIS << Math.min(attempts + (wasTooLarge ? 2 : -1), 16));
     }
 
-    /** For how long no attempt will be made. */
+    /** The attempt cost nothing, and is soon made again. */
+void cancelAttempt(long nowMillis) { attempts--; restUntilMillis = nowMillis + CANCELLED_REST_MILLIS; }
+
+/** For how long no attempt will be made. */
     int restMillis(long nowMillis) {
         return (int) Math.max(0, restUntilMillis - nowMillis);
     }

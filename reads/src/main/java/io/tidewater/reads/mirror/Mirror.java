@@ -1,145 +1,257 @@
 package io.tidewater.reads.mirror;
 
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.sql.plan.Step;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 /**
  * One subject's rows from a time on. A read waits for a round that began after it came, and is answered at that round's cut.
- * A {@link RootMirror} gets a round's rows from the leaders, and a {@link BranchMirror} from a root. The mirrors' thread owns it.
+ * It follows the leaders from some positions at once, and serves when it is given the rows up to those. The mirrors' thread owns it.
  */
-abstract sealed class Mirror permits RootMirror, BranchMirror {
+final class Mirror implements Holding {
     /** Reads wait this long at most, and then go to the general path, which names what is missing. */
     static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final int MAX_WAITING = 1 << 14;
+    private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MAX_FOUND_BYTES = 8 << 20;
 
-    record Waiter(Wanted wanted, Found.Listener listener, long untilNanos) {}
+    /** From this many a second on, its rounds follow one another. */
+    private static final int BUSY_READS_PER_SECOND = 50;
 
     final Topic topic;
-    final Puller puller;
+    final long incarnation;
 
-    /** Completes when it has all its rows, or fails with the mirror. */
-    final CompletableFuture<Void> loaded = new CompletableFuture<>();
+    private final Sources sources;
+    private final Puller puller;
+    private final Rounds rounds;
+    private final WaitingReads reads = new WaitingReads();
+    private final Rate rate = new Rate(System.nanoTime());
+    private final Changes changes = new Changes(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
 
-    RowsByKey rows;
-    long beganNanos = System.nanoTime();
+    /** What has come before it had the earlier rows. */
+    private final Queue<byte[]> early = new ConcurrentLinkedQueue<>();
 
-    private List<Waiter> next = new ArrayList<>();
-    private List<Waiter> current = new ArrayList<>();
+    private @Nullable RowsByKey rows;
+    private @Nullable Token cut;
+    private @Nullable Future<?> poll;
+    private long earlyBytes;
     private long since;
-    private long usualNanos;
+    private long beganNanos = System.nanoTime();
+    private long halfNanos;
     private boolean inRound;
     private int sweptPart;
     private volatile @Nullable TidewaterException failure;
 
-    Mirror(Puller puller, Topic topic, long since) {
+    Mirror(Sources sources, Puller puller, Topic topic, long incarnation, long[] start, long since) {
+        this.sources = sources;
         this.puller = puller;
         this.topic = topic;
+        this.incarnation = incarnation;
+        this.rounds = new Rounds(start);
         this.since = since;
-        this.rows = new RowsByKey(topic.layout);
     }
 
-    /** Sends a round's questions. */
-    abstract void begin();
-
-    final long since() {
+    long since() {
         return since;
     }
 
     /** Why it has ended, if it has. Any thread may ask. */
-    final @Nullable TidewaterException failure() {
+    @Nullable
+    TidewaterException failure() {
         return failure;
     }
 
-    long sizeBytes() {
-        return rows.sizeBytes();
+    @Override
+    public long sizeBytes() {
+        return rows == null ? earlyBytes : rows.sizeBytes();
+    }
+
+    @Override
+    public void end(TidewaterException reason) {
+        failure = failure == null ? reason : failure;
+        reads.giveUp(_ -> true);
+    }
+
+    /** For the loader's thread, so that little is left for {@link #serve}. */
+    void addEarly(RowsByKey base) {
+        for (byte[] entries = early.poll(); entries != null; entries = early.poll()) {
+            base.add(entries, entries.length, RowsByKey.PARTS);
+        }
+    }
+
+    /** Takes the rows up to the positions from which it follows. */
+    Mirror serve(RowsByKey base) {
+        addEarly(base);
+        rows = base;
+        return this;
     }
 
     void find(Wanted wanted, long untilNanos, Found.Listener listener) {
-        if (failure != null || next.size() >= MAX_WAITING) {
+        rate.count();
+        if (failure == null && reads.add(new WaitingReads.Read(wanted, listener, untilNanos))) {
+            wantRound();
+        } else {
             listener.accept(null);
-            return;
         }
-        next.add(new Waiter(wanted, listener, untilNanos));
-        wantRound();
+    }
+
+    /** The next step of another node's copy. Null if that cannot go on from its place. */
+    MirrorProtocol.@Nullable Step stepAfter(Changes.Place place) {
+        Changes.Update update = rows == null ? null : changes.after(place, rows, System.nanoTime());
+        return update == null ? null : new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
     }
 
     /** Keeps up, and frees a few of the rows before a time that no read has lately gone below. */
-    final void tick(long oldestWanted) {
+    void tick(long oldestWanted) {
+        long now = System.nanoTime();
         since = Math.max(since, oldestWanted);
-        if (since != Subject.ALWAYS) {
+        if (since != Subject.ALWAYS && rows != null) {
             rows.sweep(sweptPart, since);
             sweptPart = (sweptPart + 1) % RowsByKey.PARTS;
         }
-        if (System.nanoTime() - beganNanos >= puller.keepUpNanos()) {
+        changes.tick(now);
+        if (now - beganNanos >= puller.keepUpNanos()) {
             wantRound();
         }
     }
 
-    final void end(TidewaterException reason) {
-        failure = failure == null ? reason : failure;
-        loaded.completeExceptionally(reason);
-        giveUp(_ -> true);
-    }
-
-    final void wantRound() {
+    void wantRound() {
         if (!inRound && failure == null) {
             inRound = true;
-            puller.soon(this instanceof RootMirror, () -> {
-                beganNanos = System.nanoTime();
-                current = next;
-                next = new ArrayList<>();
-                begin();
-            });
+            puller.soon(this::begin);
         }
     }
 
-    /** Ends a round. The cut is asked for only if a read waits, and if it is null they go to the general path. */
-    final void finish(Supplier<@Nullable Token> cut) {
-        usualNanos += (Math.min(System.nanoTime() - beganNanos, lateNanos()) - usualNanos) / 16;
-        Token at = current.isEmpty() ? null : cut.get();
-        List<Waiter> answered = current;
-        current = new ArrayList<>();
+    private void begin() {
+        beganNanos = System.nanoTime();
+        halfNanos = 0;
+        reads.beginRound();
+        rounds.begin(beganNanos);
+        poll = puller.loop.schedule(this::poll, puller.lateNanos(), TimeUnit.NANOSECONDS);
+        ask();
+    }
+
+    private void poll() {
+        if (failure == null && rounds.isOpen()) {
+            long now = System.nanoTime();
+            reads.giveUp(read -> now - read.untilNanos() >= 0);
+            // The leader of a partition that is failing over is not worth asking a hundred times a second.
+            long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 2, Puller.MAX_LATE_NANOS);
+            poll = puller.loop.schedule(this::poll, gapNanos, TimeUnit.NANOSECONDS);
+            rounds.poll();
+            ask();
+        }
+    }
+
+    private void ask() {
+        TablePlacement table = sources.cluster().state().tables().get(topic.subject.tableId());
+        if (table == null) {
+            end(new TidewaterException(ErrorCode.NOT_FOUND, "The table has been dropped"));
+        } else if (failure == null) {
+            long now = System.nanoTime();
+            puller.send(
+                    new MirrorProtocol.Pull(topic, incarnation, since),
+                    rounds.due(table.assignments(), now, puller.lateNanos()),
+                    rate.perSecond(now) >= BUSY_READS_PER_SECOND,
+                    this::hear);
+        }
+    }
+
+    private void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable problem) {
+        try {
+            if (problem != null
+                    && ask.source().isLeader()
+                    && !TidewaterException.from(problem).code().isTransient()) {
+                end(TidewaterException.from(problem));
+            }
+            if (failure != null || !rounds.isOpen()) {
+                rounds.take(ask, null);
+                return;
+            }
+            if (rounds.take(ask, answer) && answer != null && answer.entries().length > 0) {
+                add(answer.entries());
+            }
+            if (halfNanos == 0 && rounds.isHalfDone()) {
+                halfNanos = System.nanoTime() - beganNanos;
+                puller.noteUsual(halfNanos);
+            }
+            if (!rounds.isOpen()) {
+                finish(ask.source());
+            } else if (rounds.mayAskAgain(ask.source())) {
+                ask();
+            }
+        } catch (RuntimeException e) {
+            end(TidewaterException.from(e));
+        }
+    }
+
+    private void add(byte[] entries) {
+        if (rows == null) {
+            earlyBytes += entries.length;
+            early.add(entries);
+        } else {
+            rows.add(entries, entries.length, RowsByKey.PARTS);
+            changes.add(entries);
+        }
+    }
+
+    private void finish(Rounds.Source last) {
+        Objects.requireNonNull(poll).cancel(false);
+        List<WaitingReads.Read> answered = reads.endRound();
+        if (LOG.isDebugEnabled()) {
+            LOG.debug(
+                    "A round for {} reads took {} µs, and half of it {}. It waited longest for {}",
+                    answered.size(),
+                    (System.nanoTime() - beganNanos) / 1_000,
+                    halfNanos / 1_000,
+                    last);
+        }
         inRound = false;
-        if (!next.isEmpty()) {
+        if (reads.needAnotherRound()) {
             wantRound();
         }
-        for (Waiter waiter : answered) {
-            waiter.listener().accept(at == null ? null : find(waiter.wanted(), at));
+        Token at = answered.isEmpty() ? null : cutNow();
+        for (WaitingReads.Read read : answered) {
+            read.listener().accept(at == null || rows == null ? null : find(rows, read.wanted(), at));
         }
     }
 
-    /** Others are asked once a round takes this long. */
-    final long lateNanos() {
-        return Math.clamp(
-                3 * usualNanos,
-                TimeUnit.MILLISECONDS.toNanos(10),
-                TimeUnit.MILLISECONDS.toNanos(this instanceof RootMirror ? 40 : 250));
+    /** Null if the retention floors are not known. */
+    private @Nullable Token cutNow() {
+        Subject subject = topic.subject;
+        Floors floors = sources.readers().catalog().knownFloors(subject.tableId());
+        if (floors == null) {
+            return null;
+        }
+        if (rounds.takeMoved() || cut == null || !floors.equals(cut.cuts().getFirst().floors())) {
+            cut = Token.of(
+                    List.of(new Cut(subject.tableId(), rounds.positions().clone(), subject.schemaVersion(), floors)));
+        }
+        return cut;
     }
 
-    final void giveUp(Predicate<Waiter> which) {
-        List<Waiter> dropped = new ArrayList<>();
-        current.removeIf(waiter -> which.test(waiter) && dropped.add(waiter));
-        next.removeIf(waiter -> which.test(waiter) && dropped.add(waiter));
-        dropped.forEach(waiter -> waiter.listener().accept(null));
-    }
-
-    private @Nullable Found find(Wanted wanted, Token at) {
+    private @Nullable Found find(RowsByKey all, Wanted wanted, Token at) {
         List<KeyRows> found = new ArrayList<>(1);
         long bytes = 0;
         for (long key : wanted.keys()) {
-            KeyRows ofKey = rows.find(key);
+            KeyRows ofKey = all.find(key);
             if (ofKey != null) {
                 found.add(ofKey);
                 bytes += ofKey.sizeBytes();

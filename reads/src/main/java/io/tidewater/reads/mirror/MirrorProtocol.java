@@ -21,19 +21,28 @@ final class MirrorProtocol {
     /** What one is told: the leader that it answers for, and the positions after which rows are wanted. */
     record Part(String leader, int[] partitions, long[] after) {}
 
-    record WholePull(Pull pull, Part part) {}
+    /** A question, and the node that is to answer it. */
+record Addressed(String node, Pull pull, Part part) {
+ static Addressed of(Pull pull, Rounds.Ask ask) { return new Addressed(ask.source().node(), pull, new Part(ask.source().leader(), ask.partitions(), ask.after())); }
+}
+
+record Find(String owner, Wanted wanted) {}
 
     /** @param restMillis for how long the owner will have no mirror that could answer */
     record Reply(@Nullable Found found, int restMillis) {}
 
-    record Follow(Topic topic, long since, Changes.Place place) {}
+    /** @param asksToBuild whether the donor is to make such a mirror if it has none */
+record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
 
-    /** @param root has the cut, and no rows */
-    record Followed(Changes.@Nullable Update update, Reply root) {}
+/** Once it has all parts, a copy has the donor's rows from this time on and up to these positions. */
+record Step(Changes.Update update, long[] positions, long since, long sizeBytes) {}
+
+/** @param restMillis as in a {@link Reply} */
+record Given(@Nullable Step step, int restMillis) {}
 
     private static final Codec<Changes.Place> PLACE = Codecs.of(
             (place, out) ->
-                    out.writeLong(place.rootId()).writeLong(place.count()).writeInt(place.parts()),
+                    out.writeLong(place.mirrorId()).writeLong(place.count()).writeInt(place.parts()),
             in -> new Changes.Place(in.readLong(), in.readLong(), in.readInt()));
 
     private static final Codec<List<byte[]>> ENTRIES = Codecs.listOf(Codecs.BYTES);
@@ -100,70 +109,56 @@ final class MirrorProtocol {
                 return new KeyRows(key, bytes, 0, bytes.length);
             }));
 
-    static final Method<WholePull, Rounds.Answer> PULL = new Method<>(
-            800,
-            "pull",
-            Method.Lane.READS,
-            Codecs.of(
-                    (whole, out) -> {
-                        PULL_COMMON.encode(whole.pull(), out);
-                        PART.encode(whole.part(), out);
-                    },
-                    in -> new WholePull(PULL_COMMON.decode(in), PART.decode(in))),
-            ANSWER);
+    private static final Codec<Addressed> ADDRESSED = Codecs.of(
+ (question, out) -> { Codecs.TEXT.encode(question.node(), out); PULL_COMMON.encode(question.pull(), out); PART.encode(question.part(), out); },
+ in -> new Addressed(Codecs.TEXT.decode(in), PULL_COMMON.decode(in), PART.decode(in)));
 
-    static final GroupMethod<Pull, Part, Rounds.Answer> RELAYED_PULL =
-            new GroupMethod<>(801, "pull", Method.Lane.READS, PULL_COMMON, PART, ANSWER, false);
+private static final Codec<Wanted> WANTED = Codecs.of(
+ (wanted, out) -> { TOPIC.encode(wanted.topic(), out); LONGS.encode(wanted.keys(), out); out.writeLong(wanted.since()); },
+ in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong()));
 
-    static final Method<Wanted, Reply> FIND = new Method<>(
-            802,
-            "find",
-            Method.Lane.READS,
-            Codecs.of(
-                    (wanted, out) -> {
-                        TOPIC.encode(wanted.topic(), out);
-                        LONGS.encode(wanted.keys(), out);
-                        out.writeLong(wanted.since());
-                    },
-                    in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong())),
-            Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply));
+private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
 
-    static final Method<Follow, Followed> FOLLOW = new Method<>(
-            803,
-            "follow",
-            Method.Lane.READS,
-            Codecs.of(
-                    (follow, out) -> {
-                        TOPIC.encode(follow.topic(), out);
-                        PLACE.encode(follow.place(), out.writeLong(follow.since()));
-                    },
-                    in -> new Follow(TOPIC.decode(in), in.readLong(), PLACE.decode(in))),
-            Codecs.of(
-                    MirrorProtocol::encodeFollowed,
-                    in -> new Followed(
-                            in.readBoolean()
-                                    ? new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in))
-                                    : null,
-                            decodeReply(in))));
+static final Method<Addressed, Rounds.Answer> PULL = new Method<>(800, "pull", Method.Lane.READS, ADDRESSED, ANSWER);
 
-    private MirrorProtocol() {}
+static final Method<Addressed, Rounds.Answer> PASS_PULL = new Method<>(801, "pass pull", Method.Lane.READS, ADDRESSED, ANSWER);
 
-    private static void encodeFollowed(Followed followed, ByteBuf out) {
-        Changes.Update update = followed.update();
-        out.writeBoolean(update != null);
-        if (update != null) {
-            PLACE.encode(update.place(), out);
-            ENTRIES.encode(update.entries(), out);
-            Codecs.BYTES.encode(update.rows(), out);
-        }
-        encodeReply(followed.root(), out);
-    }
+static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
 
-    private static void encodeReply(Reply reply, ByteBuf out) {
+static final Method<Find, Reply> PASS_FIND = new Method<>(803, "pass find", Method.Lane.READS,
+ Codecs.of((find, out) -> { Codecs.TEXT.encode(find.owner(), out); WANTED.encode(find.wanted(), out); }, in -> new Find(Codecs.TEXT.decode(in), WANTED.decode(in))), REPLY);
+
+static final Method<Copying, Given> COPY = new Method<>(804, "copy", Method.Lane.READS,
+ Codecs.of((copying, out) -> { PULL_COMMON.encode(copying.wanted(), out); PLACE.encode(copying.place(), out); out.writeBoolean(copying.asksToBuild()); },
+   in -> new Copying(PULL_COMMON.decode(in), PLACE.decode(in), in.readBoolean())),
+ Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
+
+private MirrorProtocol() {}
+
+private static void encodeGiven(Given given, ByteBuf out) {
+ Step step = given.step();
+ out.writeInt(given.restMillis());
+ if (step != null) {
+  PLACE.encode(step.update().place(), out);
+  ENTRIES.encode(step.update().entries(), out);
+  Codecs.BYTES.encode(step.update().rows(), out);
+  LONGS.encode(step.positions(), out);
+  out.writeLong(step.since()).writeLong(step.sizeBytes());
+ }
+}
+
+private static Given decodeGiven(ByteBuf in) {
+ int restMillis = in.readInt();
+ if (!in.isReadable()) { return new Given(null, restMillis); }
+ Changes.Update update = new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in));
+ return new Given(new Step(update, LONGS.decode(in), in.readLong(), in.readLong()), restMillis);
+}
+
+private static void encodeReply(Reply reply, ByteBuf out) {
         Found found = reply.found();
         out.writeInt(reply.restMillis());
         if (found != null) {
-            Codecs.TEXT.encode(found.cut().toString(), out);
+            Codecs.BYTES.encode(found.cut().bytes(), out);
             ROWS.encode(found.rows(), out.writeLong(found.since()));
         }
     }
@@ -171,7 +166,7 @@ final class MirrorProtocol {
     private static Reply decodeReply(ByteBuf in) {
         int restMillis = in.readInt();
         return new Reply(
-                in.isReadable() ? new Found(Token.parse(Codecs.TEXT.decode(in)), in.readLong(), ROWS.decode(in)) : null,
+                in.isReadable() ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in)) : null,
                 restMillis);
     }
 }

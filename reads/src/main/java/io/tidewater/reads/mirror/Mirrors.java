@@ -30,58 +30,38 @@ final class Mirrors {
     private static final int MAX_MIRRORS = 32;
     private static final int MAX_BUILDS = 4;
 
-    /** New rows are weighed for this long before anything is loaded. */
-    private static final long TRIAL_MILLIS = 300;
-
-    /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
-    private static final int MAX_READ_BUDGETS = 4;
-
-    /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
-    private static final double ASSUMED_SPAN_MILLIS = 300_000;
+    
 
     private static final class Slot {
         final Demand demand = new Demand(Threads.nowMillis());
-        final AtomicLong loadedBytes = new AtomicLong();
-        boolean isBuilding;
-
-        /** The owner whose root a mirror here would copy, or null if it would be a root itself. */
-        @Nullable
-        String upstream;
+        
 
         @Nullable
         Mirror serving;
 
         /** It replaces the other once it is loaded. */
         @Nullable
-        Mirror building;
+        Builder building;
 
-        Stream<Mirror> mirrors() {
-            return Stream.of(serving, building).filter(Objects::nonNull);
+        Stream<Holding> holdings() {
+            return Stream.of(building, serving).filter(Objects::nonNull);
         }
 
         long sizeBytes() {
-            return loadedBytes.get() + mirrors().mapToLong(Mirror::sizeBytes).sum();
+            return holdings().mapToLong(Holding::sizeBytes).sum();
         }
     }
 
-    private final Sources sources;
-    private final EventExecutor loop;
-    private final Executor loaders;
-    private final Puller puller;
-    private final Loader loader;
-    private final long maxBytes;
+    private final EventExecutor loop; private final Builder.Tools tools; private final long maxBytes;
     private final Map<Topic, Slot> slots = new HashMap<>();
     private volatile long usedBytes;
     private volatile long servingCount;
     private boolean ticking;
 
-    Mirrors(Sources sources, EventExecutor loop, Executor loaders) {
-        this.sources = sources;
-        this.loop = loop;
-        this.loaders = loaders;
-        this.puller = new Puller(sources, loop);
-        this.loader = new Loader(sources);
-        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS);
+    Mirrors(Sources sources, Puller puller, Executor loaders) {
+this.loop = puller.loop; this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS); this.tools = new Builder.Tools(sources, puller, loaders, maxBytes,
+ sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
+ sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
         sources.node().metrics().gauge("mirror_bytes", "Memory in this node's mirrors", () -> usedBytes);
         sources.node().metrics().gauge("mirrors", "Mirrors that answer reads on this node", () -> servingCount);
     }
@@ -93,7 +73,7 @@ final class Mirrors {
      * @return null if no mirror has them
      */
     @Nullable
-    Mirror having(Topic topic, long since, int owners, @Nullable String upstream) {
+    Mirror having(Topic topic, long since, int owners) {
         Slot slot = slots.get(topic);
         if (slot == null) {
             if (slots.size() >= MAX_SUBJECTS) {
@@ -103,17 +83,20 @@ final class Mirrors {
             slots.put(topic, slot);
             keepTicking();
         }
-        slot.upstream = upstream;
         Mirror mirror = slot.serving;
-        if (upstream == null && mirror instanceof BranchMirror) {
-            mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "This node has become an owner"));
-        }
         boolean served = mirror != null && mirror.failure() == null && since >= mirror.since();
         slot.demand.read(since, served, owners);
         return served ? mirror : null;
     }
 
-    /** What a mirror gave was not enough for a read, which needs the rows from this time on. */
+    /** Its mirror from any time on, if there is one. No read is counted. */
+@Nullable Mirror serving(Topic topic) {
+ Slot slot = slots.get(topic);
+ Mirror mirror = slot == null ? null : slot.serving;
+ return mirror != null && mirror.failure() == null ? mirror : null;
+}
+
+/** What a mirror gave was not enough for a read, which needs the rows from this time on. */
     void missed(Topic topic, long since) {
         Slot slot = slots.get(topic);
         if (slot != null) {
@@ -121,11 +104,11 @@ final class Mirrors {
         }
     }
 
-    /** For how long reads of the subject are sure to find no mirror here. */
-    int restMillis(Topic topic) {
-        Slot slot = slots.get(topic);
-        return slot == null || slot.serving != null ? 0 : slot.demand.restMillis(Threads.nowMillis());
-    }
+    /** For how long no further mirror of the subject will be made here. */
+int restMillis(Topic topic) {
+ Slot slot = slots.get(topic);
+ return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());
+}
 
     private void keepTicking() {
         if (!ticking && !slots.isEmpty()) {
@@ -148,10 +131,7 @@ final class Mirrors {
                     slots.values(),
                     Comparator.<Slot, Boolean>comparing(slot -> slot.building != null)
                             .thenComparingLong(Slot::sizeBytes));
-            Stream.of(largest.building, largest.serving)
-                    .filter(Objects::nonNull)
-                    .findFirst()
-                    .ifPresent(mirror -> mirror.end(tooLarge()));
+            largest.holdings().findFirst().ifPresent(holding -> holding.end(tooLarge()));
         }
     }
 
@@ -159,8 +139,7 @@ final class Mirrors {
     private boolean tick(Topic topic, Slot slot, long now) {
         slot.demand.tick(now);
         if (slot.demand.isIdle(now)) {
-            slot.mirrors()
-                    .forEach(mirror -> mirror.end(new TidewaterException(ErrorCode.UNAVAILABLE, "It is not read")));
+            slot.holdings().toList().forEach(holding -> holding.end(new TidewaterException(ErrorCode.UNAVAILABLE, "It is not read")));
             return false;
         }
         Mirror serving = slot.serving;
@@ -169,12 +148,10 @@ final class Mirrors {
             slot.serving = null;
             end(topic, slot, failure);
         } else if (serving != null) {
-            serving.tick(slot.isBuilding ? Subject.ALWAYS : slot.demand.oldestWanted());
+            serving.tick(slot.building != null ? Subject.ALWAYS : slot.demand.oldestWanted());
         }
         if (slot.building != null) {
-            slot.building.tick(Subject.ALWAYS);
-        }
-        if (!slot.isBuilding && slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
+            slot.building.tick(); } else if (slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
             build(topic, slot, slot.demand.beginAttempt(now));
         }
         return true;
@@ -182,84 +159,27 @@ final class Mirrors {
 
     private boolean hasPlaceFor(Slot wanting) {
         return (wanting.serving != null || servingCount < MAX_MIRRORS)
-                && slots.values().stream().filter(slot -> slot.isBuilding).count() < MAX_BUILDS;
+                && slots.values().stream().filter(slot -> slot.building != null).count() < MAX_BUILDS;
     }
 
     private void build(Topic topic, Slot slot, long since) {
-        slot.isBuilding = true;
-        String upstream = slot.upstream;
-        CompletableFuture<Mirror> begun = upstream == null
-                ? loader.chooseCut(topic.subject).thenApplyAsync(cut -> beginRoot(topic, slot, cut, since), loop)
-                : CompletableFuture.completedFuture(
-                        new BranchMirror(sources.node().peers(), puller, topic, since, upstream));
-        begun.thenCompose(mirror -> {
-                    slot.building = mirror;
-                    mirror.wantRound();
-                    return mirror.loaded;
-                })
-                .whenCompleteAsync(
-                        (_, problem) -> {
-                            if (problem == null) {
-                                // The one before answers the reads that it has, and is then never asked again.
-                                slot.serving = slot.building;
-                                slot.demand.endAttempt(Threads.nowMillis(), false);
-                            } else {
-                                end(topic, slot, TidewaterException.from(problem));
-                            }
-                            slot.building = null;
-                            slot.isBuilding = false;
-                            slot.loadedBytes.set(0);
-                        },
-                        loop);
-    }
+        Builder builder = new Builder(tools, topic, since, maxBytes - usedBytes);
+slot.building = builder;
+builder.start().whenCompleteAsync((mirror, problem) -> {
+ slot.building = null;
+ if (problem != null) {
+   end(topic, slot, TidewaterException.from(problem));
+ } else if (mirror.isEmpty()) {
+   slot.demand.cancelAttempt(Threads.nowMillis());
+ } else {
+   // The one before answers the reads that it has, and is then never asked again.
+   slot.serving = mirror.get();
+   slot.demand.endAttempt(Threads.nowMillis(), false);
+ }
+}, loop);
+}
 
-    private Mirror beginRoot(Topic topic, Slot slot, Cut cut, long since) {
-        if (cut.schemaVersion() != topic.subject.schemaVersion() || !slot.equals(slots.get(topic))) {
-            throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
-        }
-        RootMirror mirror = new RootMirror(sources, puller, topic, cut, since);
-        CompletableFuture<Void> weighed = new CompletableFuture<>();
-        loop.schedule(() -> mirror.afterRound(since, _ -> weighed.complete(null)), TRIAL_MILLIS, TimeUnit.MILLISECONDS);
-        long beganMillis = Threads.nowMillis();
-        weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
-                .thenApplyAsync(
-                        _ -> {
-                            RowsByKey rows = loader.load(topic.layout, cut, since, (readBytes, keptBytes) -> {
-                                slot.loadedBytes.set(keptBytes);
-                                TidewaterException failure = mirror.failure();
-                                if (failure != null || readBytes > MAX_READ_BUDGETS * maxBytes) {
-                                    throw failure == null ? tooLarge() : failure;
-                                }
-                            });
-                            mirror.addEarly(rows);
-                            return rows;
-                        },
-                        loaders)
-                .thenAcceptAsync(mirror::serve, loop)
-                .exceptionallyAsync(
-                        problem -> {
-                            mirror.end(TidewaterException.from(problem));
-                            return null;
-                        },
-                        loop);
-        return mirror;
-    }
-
-    /** Guesses a table's size from the rate of its new rows, which spares a scan that could only fail. A view's rows merge. */
-    private void requireRoom(Mirror mirror, long followedMillis) {
-        Subject subject = mirror.topic.subject;
-        if (subject.viewId() == 0 && mirror.since() != Subject.ALWAYS) {
-            double spanMillis = System.currentTimeMillis() - (double) mirror.since() * subject.microsPerTime() / 1_000;
-
-            double expectedBytes = mirror.sizeBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
-            // An entry's key is kept only once.
-            if (expectedBytes * 2 / 3 > maxBytes - usedBytes) {
-                throw tooLarge();
-            }
-        }
-    }
-
-    private static void end(Topic topic, Slot slot, TidewaterException failure) {
+private static void end(Topic topic, Slot slot, TidewaterException failure) {
         if (failure.code() == ErrorCode.INTERNAL) {
             LOG.warn("A mirror of table {} has failed", topic.subject.tableId(), failure);
         } else {
@@ -268,7 +188,7 @@ final class Mirrors {
         slot.demand.endAttempt(Threads.nowMillis(), failure.code() == ErrorCode.TOO_LARGE);
     }
 
-    private static TidewaterException tooLarge() {
+    static TidewaterException tooLarge() {
         return new TidewaterException(ErrorCode.TOO_LARGE, "Its rows do not fit");
     }
 }

@@ -4,9 +4,12 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import java.util.random.RandomGenerator;
 import java.util.Comparator;
 import java.util.List;
-
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 /** Which nodes keep a subject's mirrors for all the others. Every node works out the same from the cluster's state. */
 final class Owners {
     /** A smaller cluster has one owner for a subject, since each has every leader go through its new rows. */
@@ -25,50 +28,44 @@ final class Owners {
     }
 
     /**
-     * One node or two, in different zones if possible. Each node can own only one shard of a table, and one that comes
-     * or goes moves only what it owns. One that is down is replaced only when its twin is too: a new owner loads its shard
-     * by a scan, and after the loss of a zone dozens of those at once would stop all reads.
+     * One node or two, in different zones if possible. Each node is a candidate for one shard of a table first. When a node or
+     * a zone goes or comes, one of the two stays an owner, so the new one can copy it.
      */
     static List<String> of(ClusterState state, Subject subject) {
-        List<Member> able = state.members().values().stream()
-                .filter(member ->
-                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.QUERY))
-                .toList();
-        List<Member> inShard = able.stream()
-                .filter(member -> Math.floorMod(member.id().hashCode(), subject.shardCount()) == subject.shard())
-                .toList();
-        Comparator<Member> order = Comparator.comparing(
-                Member::id, Rendezvous.orderFor(subject.tableId() + "/" + subject.viewId() + "/" + subject.shard()));
-        List<Member> ranked =
-                (inShard.size() < 2 ? able : inShard).stream().sorted(order).toList();
-        List<String> kept = ranked.size() < 2 || !hasTwins(state) ? List.of() : running(pairOf(ranked), 2);
-        if (!kept.isEmpty()) {
-            return kept;
+        String key = subject.tableId() + "/" + subject.viewId() + "/" + subject.shard();
+        Comparator<Member> order = Comparator.comparing((Member member) ->
+                        Math.floorMod(member.id().hashCode(), subject.shardCount()) != subject.shard())
+                .thenComparing(Member::id, Rendezvous.orderFor(key));
+        Member first = able(state).min(order).orElse(null);
+        if (first == null) {
+            return List.of();
         }
-        List<String> next = running(ranked, 1);
-        return next.isEmpty() ? running(able.stream().sorted(order).toList(), 1) : next;
+        Optional<Member> twin = able(state)
+                .filter(member -> !member.equals(first) && state.members().size() >= TWIN_NODES)
+                .min(Comparator.comparing((Member member) -> member.zone().equals(first.zone()))
+                        .thenComparing(order));
+        return Stream.concat(Stream.of(first), twin.stream()).map(Member::id).toList();
     }
 
-    static boolean hasTwins(ClusterState state) {
-        return state.members().size() >= TWIN_NODES;
-    }
-
-    private static List<Member> pairOf(List<Member> ranked) {
-        Member first = ranked.getFirst();
-        return List.of(
-                first,
-                ranked.stream()
-                        .skip(1)
-                        .filter(member -> !member.zone().equals(first.zone()))
-                        .findFirst()
-                        .orElse(ranked.get(1)));
-    }
-
-    private static List<String> running(List<Member> members, int most) {
-        return members.stream()
-                .filter(member -> member.state() == Member.State.UP)
-                .limit(most)
+    /**
+     * Whom a node asks for a copy, in turn. One that is no owner tries any node first, so when many become busy together their
+     * copies spread from one another. The first owner comes last, since it makes the mirror if nobody has it.
+     */
+    static List<String> donorsFor(String self, List<String> owners, ClusterState state, RandomGenerator random) {
+        List<String> others = able(state)
                 .map(Member::id)
+                .filter(node -> !node.equals(self) && !owners.contains(node))
                 .toList();
+        Stream<String> any = owners.contains(self) || others.isEmpty()
+                ? Stream.empty()
+                : Stream.of(others.get(random.nextInt(others.size())));
+        return Stream.concat(any, owners.reversed().stream().filter(owner -> !owner.equals(self)))
+                .toList();
+    }
+
+    private static Stream<Member> able(ClusterState state) {
+        return state.members().values().stream()
+                .filter(member ->
+                        member.state() == Member.State.UP && member.roles().contains(Member.Role.QUERY));
     }
 }

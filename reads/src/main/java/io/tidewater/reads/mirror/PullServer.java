@@ -121,7 +121,7 @@ final class PullServer {
         }
     }
 
-    /** Relayed pulls come on another thread. */
+    /** A proof that had to wait comes on the log's thread. */
     private void runOnLoop(Runnable work) {
         if (loop.inEventLoop()) {
             work.run();

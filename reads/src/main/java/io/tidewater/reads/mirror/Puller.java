@@ -1,55 +1,65 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
-
-/**
- * Starts the rounds of all of a node's mirrors, and carries their questions. Rounds start together, so that their questions
- * to one node share a packet. The mirrors' thread owns it.
- */
+/** Starts the rounds of all of a node's mirrors, and carries their questions, directly or through hubs. The mirrors' thread owns it. */
 final class Puller {
-    /** Beyond this, a round's packets would take its node longer than the relays' extra hops do. */
-    private static final int MAX_DIRECT_NODES = 64;
+    static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** Beyond this, a busy mirror's packets to all nodes would cost more than a hop through a hub does. */
+    private static final int MAX_DIRECT_NODES_IF_BUSY = 8;
 
     /** Up to here, rounds cost so little that they follow one another at once. */
     private static final int UNPACED_NODES = 4;
 
-    /** Rounds are this far apart for each further node, which keeps their share of the CPU the same at any size. */
+    /** Rounds are this far apart for each further node, until the hubs' ticks pace them. */
     private static final long GAP_NANOS_PER_NODE = 150_000;
 
-    private static final long RELAYED_GAP_NANOS = 10_000_000;
+    private static final long MAX_GAP_NANOS = 3_000_000;
     private static final long CALL_MILLIS = 1_000;
 
-    private final Sources sources;
+    /** Hears either an answer or a failure. */
+    interface Listener {
+        void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable failure);
+    }
+
     final EventExecutor loop;
+    private final Sources sources;
+    private final Peers peers;
+    private final Routes routes;
     private final PullServer own;
+    private final Hub hub;
+    private final Ticks starts;
     private final LongAdder rounds;
     private final LongAdder followerAsks;
-    private final Pace roots = new Pace();
-    private final Pace branches = new Pace();
+    private final LongAdder reroutes;
+    private long usualNanos;
 
-    Puller(Sources sources, EventExecutor loop) {
+    Puller(Sources sources, EventExecutor loop, Routes routes) {
         this.sources = sources;
         this.loop = loop;
+        this.routes = routes;
+        peers = sources.node().peers();
         own = new PullServer(sources, loop);
-        Peers peers = sources.node().peers();
-        peers.serve(MirrorProtocol.PULL, (whole, _) -> own.pull(whole.pull(), whole.part()));
-        peers.fanout().serve(MirrorProtocol.RELAYED_PULL, (pull, part, _) -> own.pull(pull, part));
+        hub = new Hub(loop, () -> routes().tickNanos(), this::callDirectly);
+        starts = new Ticks(loop);
+        peers.serve(MirrorProtocol.PULL, (question, _) -> own.pull(question.pull(), question.part()));
+        peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> hub.pass(question));
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
         followerAsks =
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
+        reroutes = metrics.counter("mirror_reroutes_total", "Questions sent again since their hub failed or was late");
     }
 
     /** Even a mirror without reads asks this often. A leader keeps only so many bytes hot, but those last longer in a large cluster. */
@@ -57,87 +67,115 @@ final class Puller {
         return TimeUnit.MILLISECONDS.toNanos(Math.clamp(10L * nodeCount(), 400, 2_000));
     }
 
-    /** Runs it with the next rounds of its kind. A branch's round lasts as long as its root's, which paces it. */
-    void soon(boolean ofRoot, Runnable start) {
-        int nodes = nodeCount();
-        if (ofRoot) {
-            roots.add(
-                    start, nodes > MAX_DIRECT_NODES ? RELAYED_GAP_NANOS : GAP_NANOS_PER_NODE * (nodes - UNPACED_NODES));
-        } else {
-            branches.add(start, 0);
-        }
+    /** Others are asked once an answer takes this long. It follows the median leader, since among hundreds one is always slow. */
+    long lateNanos() {
+        return Math.clamp(2 * usualNanos, MIN_LATE_NANOS, MAX_LATE_NANOS);
+    }
+
+    /** Half of a round's partitions were proved in this time. */
+    void noteUsual(long nanos) {
+        usualNanos += (Math.min(nanos, 2 * lateNanos()) - usualNanos) / 8;
+    }
+
+    /** Rounds start together, so that their questions to one node share a packet. */
+    void soon(Runnable start) {
+        rounds.increment();
+        starts.add(Math.min(GAP_NANOS_PER_NODE * (nodeCount() - UNPACED_NODES), MAX_GAP_NANOS), start);
     }
 
     /** The answers, or their failures, come on the mirrors' thread, and never during this call. */
-    void send(MirrorProtocol.Pull pull, List<Rounds.Ask> asks, Listener listener) {
-        Peers peers = sources.node().peers();
-        Map<String, Rounds.Ask> relayed = new HashMap<>();
+    void send(MirrorProtocol.Pull pull, List<Rounds.Ask> asks, boolean isBusy, Listener listener) {
         for (Rounds.Ask ask : asks) {
-            String node = ask.source().node();
-            boolean isLeader = node.equals(ask.source().leader());
-            if (!isLeader) {
-                followerAsks.increment();
-            }
-            if (node.equals(sources.node().nodeId())) {
-                loop.execute(() -> hear(ask, own.pull(pull, partOf(ask)), listener));
-            } else if (isLeader && nodeCount() > MAX_DIRECT_NODES) {
-                relayed.put(node, ask);
-            } else {
-                hear(
-                        ask,
-                        peers.call(
-                                node,
-                                MirrorProtocol.PULL,
-                                new MirrorProtocol.WholePull(pull, partOf(ask)),
-                                CALL_MILLIS),
-                        listener);
-            }
+            followerAsks.add(ask.source().isLeader() ? 0 : 1);
         }
-        if (!relayed.isEmpty()) {
-            Map<String, MirrorProtocol.Part> parts = new HashMap<>();
-            relayed.forEach((node, ask) -> parts.put(node, partOf(ask)));
-            peers.fanout()
-                    .ask(MirrorProtocol.RELAYED_PULL, pull, parts, Deadline.afterMillis(2 * CALL_MILLIS))
-                    .forEach((node, answer) -> hear(Objects.requireNonNull(relayed.get(node)), answer, listener));
+        if (peers.fanout().isDirect() && (!isBusy || nodeCount() <= MAX_DIRECT_NODES_IF_BUSY)) {
+            for (Rounds.Ask ask : asks) {
+                callDirectly(MirrorProtocol.Addressed.of(pull, ask))
+                        .whenCompleteAsync((answer, failure) -> listener.hear(ask, answer, failure), loop);
+            }
+        } else if (!asks.isEmpty()) {
+            new ThroughHubs(pull, new Sending(routes(), routes.nextRow(isBusy)), listener).begin(asks);
         }
     }
 
-    /** Hears either an answer or a failure. */
-    interface Listener {
-        void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable failure);
+    private CompletableFuture<Rounds.Answer> callDirectly(MirrorProtocol.Addressed question) {
+        return isSelf(question.node())
+                ? CompletableFuture.completedFuture(question)
+                        .thenComposeAsync(_ -> own.pull(question.pull(), question.part()), loop)
+                : peers.call(question.node(), MirrorProtocol.PULL, question, CALL_MILLIS);
     }
 
-    private void hear(Rounds.Ask ask, CompletableFuture<Rounds.Answer> answer, Listener listener) {
-        answer.whenCompleteAsync((value, failure) -> listener.hear(ask, value, failure), loop);
+    private boolean isSelf(String node) {
+        return node.equals(sources.node().nodeId());
     }
 
-    private final class Pace {
-        private List<Runnable> starts = new ArrayList<>();
-        private long startedNanos = System.nanoTime();
-
-        void add(Runnable start, long gapNanos) {
-            starts.add(start);
-            if (starts.size() == 1) {
-                // Even without a delay, a scheduled task lets the loop read its sockets first.
-                loop.schedule(
-                        this::startAll, Math.max(0, startedNanos + gapNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
-            }
-        }
-
-        private void startAll() {
-            startedNanos = System.nanoTime();
-            List<Runnable> due = starts;
-            starts = new ArrayList<>();
-            rounds.add(due.size());
-            due.forEach(Runnable::run);
-        }
+    private Routes routes() {
+        return routes.among(sources.cluster().state().members());
     }
 
     private int nodeCount() {
         return sources.cluster().state().members().size();
     }
 
-    private static MirrorProtocol.Part partOf(Rounds.Ask ask) {
-        return new MirrorProtocol.Part(ask.source().leader(), ask.partitions(), ask.after());
+    /** Does what a {@link Sending} decides. */
+    private final class ThroughHubs {
+        private final MirrorProtocol.Pull pull;
+        private final Sending sending;
+        private final Listener listener;
+        private @Nullable Future<?> timer;
+
+        ThroughHubs(MirrorProtocol.Pull pull, Sending sending, Listener listener) {
+            this.pull = pull;
+            this.sending = sending;
+            this.listener = listener;
+        }
+
+        void begin(List<Rounds.Ask> asks) {
+            sending.begin(asks, System.nanoTime()).forEach(this::call);
+            watch();
+        }
+
+        private void callAgain(List<Sending.Leg> legs) {
+            reroutes.add(legs.size());
+            legs.forEach(this::call);
+        }
+
+        private void call(Sending.Leg leg) {
+            MirrorProtocol.Addressed question = MirrorProtocol.Addressed.of(pull, leg.ask());
+            (isSelf(leg.hub())
+                            ? hub.pass(question)
+                            : peers.call(leg.hub(), MirrorProtocol.PASS_PULL, question, 2 * CALL_MILLIS))
+                    .whenCompleteAsync((answer, failure) -> hear(leg, answer, failure), loop);
+        }
+
+        private void hear(Sending.Leg leg, Rounds.@Nullable Answer answer, @Nullable Throwable failure) {
+            boolean isOutcome;
+            if (failure != null && TidewaterException.from(failure).code().isTransient()) {
+                List<Sending.Leg> instead = sending.failed(leg, System.nanoTime());
+                isOutcome = instead == null;
+                callAgain(instead == null ? List.of() : instead);
+            } else {
+                isOutcome = sending.answered(leg);
+            }
+            watch();
+            if (isOutcome) {
+                listener.hear(leg.ask(), answer, failure);
+            }
+        }
+
+        private void watch() {
+            if (sending.awaitsHubs() && timer == null) {
+                timer = loop.schedule(this::passSilentHubs, lateNanos(), TimeUnit.NANOSECONDS);
+            } else if (!sending.awaitsHubs() && timer != null) {
+                timer.cancel(false);
+                timer = null;
+            }
+        }
+
+        private void passSilentHubs() {
+            timer = null;
+            callAgain(sending.passSilentHubs(System.nanoTime()));
+            watch();
+        }
     }
 }

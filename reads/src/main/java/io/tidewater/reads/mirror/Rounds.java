@@ -27,7 +27,7 @@ final class Rounds {
     private static final int FEW_LEADERS = 8;
 
     /** A node, and the leader whose partitions it is asked for. It is that leader, or one of its followers. */
-    record Source(String node, String leader) {}
+    record Source(String node, String leader) { boolean isLeader() { return node.equals(leader); } }
 
     /** Asks for the rows after some positions. */
     record Ask(long round, Source source, int[] partitions, long[] after) {}
@@ -36,7 +36,9 @@ final class Rounds {
      * @param through for each partition of the question, how far the entries go
      * @param proved whether those positions have all that was replicated when the question came. Otherwise there is more
      */
-    record Answer(long[] through, boolean proved, byte[] entries) {}
+    record Answer(long[] through, boolean proved, byte[] entries) {
+static Answer nothing(int partitionCount) { long[] through = new long[partitionCount]; Arrays.fill(through, NOT_GIVEN); return new Answer(through, true, new byte[0]); }
+}
 
     private final long[] positions;
     private final BitSet open = new BitSet();
@@ -62,7 +64,9 @@ final class Rounds {
         return !open.isEmpty();
     }
 
-    /** Read them only between rounds. */
+    boolean isHalfDone() { return 2 * open.cardinality() <= positions.length; }
+
+/** How far the entries go that have been taken. Between rounds they are a fresh cut. */
     long[] positions() {
         return positions;
     }

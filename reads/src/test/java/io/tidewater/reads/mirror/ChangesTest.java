@@ -23,32 +23,33 @@ class ChangesTest {
     private static final RowLayout LAYOUT = new RowLayout(new Subject(1, 1, 0, null, COLUMNS, 0, -1, 0, 1));
     private static final int KEYS = 5_000;
 
-    private final RowsByKey root = new RowsByKey(LAYOUT);
+    private final RowsByKey original = new RowsByKey(LAYOUT);
     private final Changes changes = new Changes(1);
     private final Random random = new Random(1);
+private long nowNanos;
 
     @Test
-    void aBranchThatLoadsOverManyRoundsAndMissesSomeHasEachOfTheRootsRowsOnce() {
+    void aCopyThatTakesManyStepsWhileRowsComeHasEachOnce() {
         round(300_000);
-        RowsByKey branch = new RowsByKey(LAYOUT);
+        RowsByKey copy = new RowsByKey(LAYOUT);
         Changes.Place place = Changes.Place.START;
 
-        for (int calls = 0; calls < 20; calls++) {
+        for (int calls = 0; calls < 30; calls++) {
             IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> round(500));
-            Changes.Update update = changes.after(place, root);
+            Changes.Update update = changes.after(place, original, nowNanos);
             assertThat(calls > 2 || update.place().parts() < RowsByKey.PARTS)
                     .as("loading takes rounds")
                     .isTrue();
-            update.applyTo(branch, place);
+            update.applyTo(copy, place);
             place = update.place();
         }
 
         for (long key = -KEYS; key < 0; key++) {
-            assertThat(bytesOf(branch.find(key))).isEqualTo(bytesOf(root.find(key)));
+            assertThat(bytesOf(copy.find(key))).isEqualTo(bytesOf(original.find(key)));
         }
-        assertThat(new Changes(2).after(place, root)).as("another root").isNull();
+        assertThat(new Changes(2).after(place, original, nowNanos)).as("another mirror").isNull();
         IntStream.range(0, 12).forEach(_ -> round(100_000));
-        assertThat(changes.after(place, root)).as("too far behind").isNull();
+        assertThat(changes.after(place, original, nowNanos)).as("too far behind").isNull();
     }
 
     private void round(int rows) {
@@ -56,8 +57,8 @@ class ChangesTest {
         IntStream.range(0, rows).forEach(_ -> batch.addRow(-1L - random.nextInt(KEYS), random.nextLong()));
         Bytes entries = new Bytes();
         new Extractor(LAYOUT).addMade(batch.build(), Subject.ALWAYS, entries);
-        changes.nextRound();
-        root.add(entries.array, entries.at, RowsByKey.PARTS);
+        nowNanos += Changes.STEP_NANOS;
+        original.add(entries.array, entries.at, RowsByKey.PARTS);
         changes.add(Arrays.copyOf(entries.array, entries.at));
     }
 

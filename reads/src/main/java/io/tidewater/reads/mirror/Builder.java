@@ -1,0 +1,172 @@
+package io.tidewater.reads.mirror;
+
+import java.util.concurrent.atomic.LongAdder;
+import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.core.Cut;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.reads.rows.RowsByKey;
+import io.tidewater.reads.rows.Subject;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.task.Threads;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+/**
+ * Makes a mirror. It copies another node's if it can. Otherwise only the subject's first owner loads it by a scan, which costs every
+ * node work, and the others wait to copy that. The mirrors' thread owns it.
+ *
+ * <pre>
+ * by a scan: follow from a cut --> weigh what comes --> load the rows up to that cut, and add what has come --> serve
+ * </pre>
+ */
+final class Builder implements Holding {
+    /** New rows are weighed for this long before anything is loaded. */
+    private static final long TRIAL_MILLIS = 300;
+
+    /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
+    private static final int MAX_READ_BUDGETS = 4;
+
+    /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
+    private static final double ASSUMED_SPAN_MILLIS = 300_000;
+
+    /** What all of a node's builds use. */
+    record Tools(Sources sources, Puller puller, Executor loaders, long maxBytes, LongAdder copies, LongAdder scans) {}
+
+    private final Tools tools;
+    private final Sources sources;
+    private final EventExecutor loop;
+    private final MirrorProtocol.Pull wanted;
+    private final long roomBytes;
+    private final CompletableFuture<Optional<Mirror>> built = new CompletableFuture<>();
+    private volatile long loadedBytes;
+    private @Nullable Holding stage;
+
+    Builder(Tools tools, Topic topic, long since, long roomBytes) {
+        this.tools = tools;
+        this.sources = tools.sources();
+        this.loop = tools.puller().loop;
+        this.wanted = new MirrorProtocol.Pull(topic, sources.cluster().state().incarnation(), since);
+        this.roomBytes = roomBytes;
+    }
+
+    /** It is empty if the first owner's mirror is not ready to be copied. */
+    CompletableFuture<Optional<Mirror>> start() {
+        String self = sources.node().nodeId();
+        ClusterState state = sources.cluster().state();
+        List<String> owners = Owners.of(state, wanted.topic().subject);
+        String first = owners.isEmpty() ? self : owners.getFirst();
+        Copy copy = new Copy(
+                sources.node().peers(),
+                loop,
+                wanted,
+                Owners.donorsFor(self, owners, state, ThreadLocalRandom.current()),
+                first,
+                roomBytes);
+        stage = copy;
+        copy.start()
+                .thenAccept(outcome -> {
+                    Copy.Copied copied = outcome.copied();
+                    if (copied != null) {
+                        tools.copies().increment();
+Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since()));
+                        built.complete(Optional.of(mirror.serve(copied.rows())));
+                    } else if (first.equals(self)) {
+                        scan();
+                    } else if (outcome.restMillis() > 0) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s could not make it".formatted(first));
+                    } else {
+                        built.complete(Optional.empty());
+                    }
+                })
+                .exceptionally(this::fail);
+        return built;
+    }
+
+    void tick() {
+        if (stage instanceof Mirror mirror) {
+            mirror.tick(Subject.ALWAYS);
+        }
+    }
+
+    @Override
+    public long sizeBytes() {
+        return loadedBytes + (stage == null ? 0 : stage.sizeBytes());
+    }
+
+    @Override
+    public void end(TidewaterException reason) {
+        built.completeExceptionally(reason);
+        if (stage != null) {
+            stage.end(reason);
+        }
+    }
+
+    private Mirror follow(long[] positions, long since) {
+        Mirror mirror = new Mirror(sources, tools.puller(), wanted.topic(), wanted.incarnation(), positions, since);
+        stage = mirror;
+        mirror.wantRound();
+        return mirror;
+    }
+
+    private void scan() {
+        Loader loader = new Loader(sources);
+        loader.chooseCut(wanted.topic().subject)
+                .thenComposeAsync(cut -> scanAt(cut, loader), loop)
+                .exceptionallyAsync(this::fail, loop);
+    }
+
+    private CompletableFuture<Void> scanAt(Cut cut, Loader loader) {
+        if (cut.schemaVersion() != wanted.topic().subject.schemaVersion() || built.isDone()) {
+            throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
+        }
+        Mirror mirror = follow(cut.positions(), wanted.since());
+        long beganMillis = Threads.nowMillis();
+        CompletableFuture<Void> weighed = new CompletableFuture<>();
+        loop.schedule(
+                () -> mirror.find(
+                        new Wanted(wanted.topic(), new long[0], wanted.since()),
+                        System.nanoTime() + Mirror.WAIT_NANOS,
+                        _ -> weighed.complete(null)),
+                TRIAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+        return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
+                .thenApplyAsync(_ -> load(loader, cut, mirror), tools.loaders())
+                .thenAcceptAsync(rows -> built.complete(Optional.of(mirror.serve(rows))), loop);
+    }
+
+    private RowsByKey load(Loader loader, Cut cut, Mirror mirror) {
+        tools.scans().increment();
+RowsByKey rows = loader.load(wanted.topic().layout, cut, wanted.since(), (readBytes, keptBytes) -> {
+            loadedBytes = keptBytes;
+            TidewaterException failure = mirror.failure();
+            if (failure != null || readBytes > MAX_READ_BUDGETS * tools.maxBytes()) {
+                throw failure == null ? Mirrors.tooLarge() : failure;
+            }
+        });
+        mirror.addEarly(rows);
+        return rows;
+    }
+
+    /** Guesses a table's size from the rate of its new rows, which spares a scan that could only fail. A view's rows merge. */
+    private void requireRoom(Mirror mirror, long followedMillis) {
+        Subject subject = wanted.topic().subject;
+        if (subject.viewId() == 0 && wanted.since() != Subject.ALWAYS) {
+            double spanMillis = System.currentTimeMillis() - (double) wanted.since() * subject.microsPerTime() / 1_000;
+            double expectedBytes = mirror.sizeBytes() * Math.min(spanMillis, ASSUMED_SPAN_MILLIS) / followedMillis;
+            // An entry's key is kept only once.
+            if (expectedBytes * 2 / 3 > roomBytes) {
+                throw Mirrors.tooLarge();
+            }
+        }
+    }
+
+    private @Nullable Void fail(Throwable problem) {
+        end(TidewaterException.from(problem));
+        return null;
+    }
+}
