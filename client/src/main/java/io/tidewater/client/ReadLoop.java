@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,7 +36,7 @@ final class ReadLoop {
     private final ScheduledExecutorService loop;
     private final ReadPace pace = new ReadPace(System.nanoTime());
     private final Set<Read> open = new LinkedHashSet<>();
-    private int turn;
+    private final List<Read> gathered = new ArrayList<>(); private @Nullable Future<?> gathering; private int turn;
     private @Nullable Future<?> watch;
     private long watchNanos;
 
@@ -51,8 +52,7 @@ final class ReadLoop {
         Read read = new Read(query, timeout);
         try {
             loop.execute(() -> {
-                open.add(read);
-                read.attempt();
+                open.add(read); gather(read);
             });
         } catch (RejectedExecutionException e) {
             read.result.completeExceptionally(Nodes.closed());
@@ -65,7 +65,28 @@ final class ReadLoop {
         List.copyOf(open).forEach(read -> read.result.completeExceptionally(Nodes.closed()));
     }
 
-    private void watchWithin(long delayNanos, long nowNanos) {
+    private void gather(Read read) {
+ gathered.add(read);
+ if (gathered.size() >= pace.runLength(open.size())) {
+  sendGathered();
+ } else if (gathering == null) {
+  gathering = loop.schedule(this::sendGathered, pace.gatheringNanos(), NANOSECONDS);
+ }
+}
+
+private void sendGathered() {
+ if (gathering != null) { gathering.cancel(false); gathering = null; }
+ String node = choose(gathered.size());
+ gathered.forEach(read -> read.attemptOn(node));
+ gathered.clear();
+}
+
+private String choose(int newReads) {
+ long nowNanos = System.nanoTime();
+ return nodes.chooseAmong(pace.nodesFor(newReads, open.size(), nowNanos), turn++, nowNanos);
+}
+
+private void watchWithin(long delayNanos, long nowNanos) {
         if (watch != null) {
             if (watchNanos - nowNanos <= 2 * delayNanos) {
                 return;
@@ -105,14 +126,14 @@ final class ReadLoop {
         Read(Query query, Duration timeout) {
             this.query = query;
             this.timeout = timeout;
-            this.deadline = Deadline.afterMillis(timeout.toMillis());
+            this.deadline = Deadline.afterMillis(timeout.toMillis()); this.sentNanos = System.nanoTime();
         }
 
-        void attempt() {
+        void attemptOn(String node) {
             if (result.isDone()) {
                 open.remove(this);
             } else {
-                sendTo(choose());
+                sendTo(node);
             }
         }
 
@@ -125,17 +146,14 @@ final class ReadLoop {
             }
             health.silent(address);
             if (copies < MAX_COPIES && !deadline.hasPassed()) {
-                String other = choose();
+                String other = choose(1);
                 if (!health.isSuspect(other)) {
                     sendTo(other);
                 }
             }
         }
 
-        private String choose() {
-            long nowNanos = System.nanoTime();
-            return nodes.chooseAmong(pace.nodesFor(open.size(), nowNanos), turn++, nowNanos);
-        }
+        
 
         private void sendTo(String node) {
             long nowNanos = System.nanoTime();
@@ -172,7 +190,7 @@ final class ReadLoop {
             address = null;
             long delayNanos = Backoff.delayNanos(failure.problem(), failures++, ThreadLocalRandom.current());
             if (failure.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
-                loop.schedule(this::attempt, delayNanos, NANOSECONDS);
+                loop.schedule(() -> attemptOn(choose(1)), delayNanos, NANOSECONDS);
             } else {
                 open.remove(this);
                 result.completeExceptionally(failure);

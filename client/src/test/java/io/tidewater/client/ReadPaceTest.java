@@ -12,12 +12,12 @@ class ReadPaceTest {
     @Test
     void readsUseMoreNodesOnlyAsTheyBecomeFrequentOrConcurrent() {
         for (int read = 0; read < 50; read++) {
-            assertThat(pace.nodesFor(1, read * MILLI * 200)).isEqualTo(4);
+            assertThat(pace.nodesFor(1, 1, read * MILLI * 200)).isEqualTo(4);
         }
-        assertThat(pace.nodesFor(30, 10_000 * MILLI)).isEqualTo(30);
+        assertThat(pace.nodesFor(1, 30, 10_000 * MILLI)).isEqualTo(30);
         int nodes = 0;
         for (int read = 0; read < 30_000; read++) {
-            nodes = pace.nodesFor(1, 10_000 * MILLI + read * MILLI / 10);
+            nodes = pace.nodesFor(1, 1, 10_000 * MILLI + read * MILLI / 10);
         }
         assertThat(nodes).isBetween(490, 510);
     }

@@ -28,7 +28,9 @@ final class Builder implements Holding {
     /** New rows are weighed for this long before anything is loaded. */
     private static final long TRIAL_MILLIS = 300;
 
-    /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
+    private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+/** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
 
     /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
@@ -128,10 +130,7 @@ Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since
         long beganMillis = Threads.nowMillis();
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
-                () -> mirror.find(
-                        new Wanted(wanted.topic(), new long[0], wanted.since()),
-                        System.nanoTime() + Mirror.WAIT_NANOS,
-                        _ -> weighed.complete(null)),
+                () -> mirror.find(WaitingReads.Read.until(new Wanted(wanted.topic(), new long[0], wanted.since()), _ -> weighed.complete(null), System.nanoTime() + WEIGHING_NANOS)),
                 TRIAL_MILLIS,
                 TimeUnit.MILLISECONDS);
         return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))

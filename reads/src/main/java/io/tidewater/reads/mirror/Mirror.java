@@ -26,8 +26,7 @@ import org.slf4j.LoggerFactory;
  * It follows the leaders from some positions at once, and serves when it is given the rows up to those. The mirrors' thread owns it.
  */
 final class Mirror implements Holding {
-    /** Reads wait this long at most, and then go to the general path, which names what is missing. */
-    static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    
 
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MAX_FOUND_BYTES = 8 << 20;
@@ -103,12 +102,11 @@ final class Mirror implements Holding {
         return this;
     }
 
-    void find(Wanted wanted, long untilNanos, Found.Listener listener) {
+    void find(WaitingReads.Read read) {
         rate.count();
-        if (failure == null && reads.add(new WaitingReads.Read(wanted, listener, untilNanos))) {
+        if (failure == null && reads.add(read)) {
             wantRound();
-        } else {
-            listener.accept(null);
+        } else { read.listener().accept(null);
         }
     }
 
@@ -151,7 +149,7 @@ final class Mirror implements Holding {
     private void poll() {
         if (failure == null && rounds.isOpen()) {
             long now = System.nanoTime();
-            reads.giveUp(read -> now - read.untilNanos() >= 0);
+            reads.giveUp(read -> read.leaves(now, puller.trickle));
             // The leader of a partition that is failing over is not worth asking a hundred times a second.
             long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 2, Puller.MAX_LATE_NANOS);
             poll = puller.loop.schedule(this::poll, gapNanos, TimeUnit.NANOSECONDS);

@@ -28,8 +28,11 @@ record Addressed(String node, Pull pull, Part part) {
 
 record Find(String owner, Wanted wanted) {}
 
-    /** @param restMillis for how long the owner will have no mirror that could answer */
-    record Reply(@Nullable Found found, int restMillis) {}
+    /**
+ * @param restMillis for how long the owner will have no mirror that could answer
+ * @param isComing whether its mirror is only late, or being made
+ */
+record Reply(@Nullable Found found, int restMillis, boolean isComing) {}
 
     /** @param asksToBuild whether the donor is to make such a mirror if it has none */
 record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
@@ -156,7 +159,7 @@ private static Given decodeGiven(ByteBuf in) {
 
 private static void encodeReply(Reply reply, ByteBuf out) {
         Found found = reply.found();
-        out.writeInt(reply.restMillis());
+        out.writeInt(reply.restMillis()).writeBoolean(reply.isComing());
         if (found != null) {
             Codecs.BYTES.encode(found.cut().bytes(), out);
             ROWS.encode(found.rows(), out.writeLong(found.since()));
@@ -164,9 +167,8 @@ private static void encodeReply(Reply reply, ByteBuf out) {
     }
 
     private static Reply decodeReply(ByteBuf in) {
-        int restMillis = in.readInt();
-        return new Reply(
-                in.isReadable() ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in)) : null,
-                restMillis);
+        int restMillis = in.readInt(); boolean isComing = in.readBoolean();
+Found found = in.isReadable() ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in)) : null;
+return new Reply(found, restMillis, isComing);
     }
 }

@@ -21,7 +21,10 @@ public final class MirrorService implements AutoCloseable {
     /** A node that wants a copy stands for so many reads that its owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;
 
-    private final Sources sources;
+    /** After this long a read may try the general path, which names what is missing. */
+private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+private final Sources sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
     private final Mirrors mirrors;
@@ -35,9 +38,10 @@ public final class MirrorService implements AutoCloseable {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         Routes routes = new Routes(sources.node().nodeId());
-        this.mirrors = new Mirrors(sources, new Puller(sources, loop, routes), loaders);
-        this.errands = new Errands(sources, loop, routes);
-        sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
+        Puller puller = new Puller(sources, loop, routes);
+this.mirrors = new Mirrors(sources, puller, loaders);
+this.errands = new Errands(sources, loop, routes, puller.trickle);
+sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node().peers().serve(MirrorProtocol.COPY, (step, _) -> CompletableFuture.completedFuture(give(step)));
     }
 
@@ -63,38 +67,35 @@ public final class MirrorService implements AutoCloseable {
         List<String> owners = shards.getFirst().owners;
         boolean ownsAll = shards.size() == 1 && owners.contains(sources.node().nodeId());
         Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? owners.size() : 0);
-        if (mirror != null) {
-            mirror.find(wanted, System.nanoTime() + Math.min(waitNanos(), spareNanos), listener);
-            return;
-        }
-        Errands.Shard shard = shardOf(wanted, shards);
-        if (shard == null || (ownsAll && owners.size() == 1) || System.nanoTime() - shard.restUntilNanos < 0) {
-            listener.accept(null);
-        } else {
-            errands.run(shard, wanted, spareNanos, listener);
-        }
-    }
+        long now = System.nanoTime();
+if (mirror != null) {
+ mirror.find(new WaitingReads.Read(wanted, listener, now + PATIENCE_NANOS, now + Math.min(Errands.WAIT_NANOS, spareNanos)));
+ return;
+}
+Errands.Shard shard = shardOf(wanted, shards);
+if (shard == null || now - shard.restUntilNanos < 0) {
+ listener.accept(null);
+} else {
+ errands.run(shard, WaitingReads.Read.until(new Wanted(shard.topic, wanted.keys(), wanted.since()), listener, now + spareNanos));
+}
+}
 
-    private long waitNanos() {
-        return errands.arePatient() ? TimeUnit.MILLISECONDS.toNanos(Errands.FIND_MILLIS) : Mirror.WAIT_NANOS;
-    }
+private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
+ Topic topic = wanted.topic();
+ int shardCount = topic.subject.shardCount();
+ Mirror mirror = mirrors.having(topic, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
+ if (mirror == null) {
+  // A mirror that starts too late for this read may still serve others.
+  int restMillis = mirrors.serving(topic) == null ? mirrors.restMillis(topic) : 0;
+  return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, mirrors.isComing(topic)));
+ }
+ CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
+ long untilNanos = System.nanoTime() + Errands.WAIT_NANOS;
+ mirror.find(WaitingReads.Read.until(wanted, found -> reply.complete(new MirrorProtocol.Reply(found, 0, found == null && System.nanoTime() - untilNanos >= 0)), untilNanos));
+ return reply;
+}
 
-    private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
-        CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
-        int shardCount = wanted.topic().subject.shardCount();
-        Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
-        if (mirror == null) {
-            // A mirror that starts too late for this read may still serve others.
- boolean hasNone = mirrors.serving(wanted.topic()) == null;
- reply.complete(new MirrorProtocol.Reply(null, hasNone ? mirrors.restMillis(wanted.topic()) : 0));
-        } else {
-            mirror.find(
-                    wanted, System.nanoTime() + waitNanos(), found -> reply.complete(new MirrorProtocol.Reply(found, 0)));
-        }
-        return reply;
-    }
-
-    private MirrorProtocol.Given give(MirrorProtocol.Copying copying) {
+private MirrorProtocol.Given give(MirrorProtocol.Copying copying) {
         MirrorProtocol.Pull wanted = copying.wanted();
         boolean isNew = copying.place().parts() == 0;
         Mirror mirror = isNew && copying.asksToBuild()

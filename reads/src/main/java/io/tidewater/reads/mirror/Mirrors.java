@@ -104,7 +104,13 @@ this.loop = puller.loop; this.maxBytes = sources.node().bytesFor(MemoryShare.MIR
         }
     }
 
-    /** For how long no further mirror of the subject will be made here. */
+    /** Whether the subject has no mirror here, but is about to. */
+boolean isComing(Topic topic) {
+ Slot slot = slots.get(topic);
+ return slot != null && slot.serving == null && (slot.building != null || (slot.demand.wantsMirror(Threads.nowMillis()) && hasPlaceFor(slot)));
+}
+
+/** For how long no further mirror of the subject will be made here. */
 int restMillis(Topic topic) {
  Slot slot = slots.get(topic);
  return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());

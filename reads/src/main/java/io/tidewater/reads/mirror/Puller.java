@@ -33,7 +33,7 @@ final class Puller {
         void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable failure);
     }
 
-    final EventExecutor loop;
+    final EventExecutor loop; final Trickle trickle;
     private final Sources sources;
     private final Peers peers;
     private final Routes routes;
@@ -52,7 +52,7 @@ final class Puller {
         peers = sources.node().peers();
         own = new PullServer(sources, loop);
         hub = new Hub(loop, () -> routes().tickNanos(), this::callDirectly);
-        starts = new Ticks(loop);
+        starts = new Ticks(loop); trickle = new Trickle(this::nodeCount, System.nanoTime());
         peers.serve(MirrorProtocol.PULL, (question, _) -> own.pull(question.pull(), question.part()));
         peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> hub.pass(question));
         Metrics metrics = sources.node().metrics();

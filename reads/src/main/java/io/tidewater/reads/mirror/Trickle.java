@@ -1,0 +1,32 @@
+package io.tidewater.reads.mirror;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * Says which reads may take the general path while their mirror is late or being made. That path costs every node work, so if all
+ * took it they would starve the mirror that is to relieve it. It reads no clock, and one thread owns it.
+ */
+final class Trickle {
+    /** For the whole cluster, since the general path carries no more reads on more nodes. */
+    private static final int READS_PER_SECOND = 100;
+
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final IntSupplier nodeCount;
+    private long dueNanos;
+
+    Trickle(IntSupplier nodeCount, long nowNanos) {
+        this.nodeCount = nodeCount;
+        this.dueNanos = nowNanos;
+    }
+
+    boolean tryPass(long nowNanos) {
+        long aheadNanos = Math.max(0, dueNanos - nowNanos);
+        if (aheadNanos > BURST_NANOS) {
+            return false;
+        }
+        dueNanos = nowNanos + aheadNanos + TimeUnit.SECONDS.toNanos(nodeCount.getAsInt()) / READS_PER_SECOND;
+        return true;
+    }
+}
