@@ -1,5 +1,7 @@
 package io.tidewater.client;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -36,7 +38,7 @@ final class ReadLoop {
     private final ScheduledExecutorService loop;
     private final ReadPace pace = new ReadPace(System.nanoTime());
     private final Set<Read> open = new LinkedHashSet<>();
-    private final List<Read> gathered = new ArrayList<>(); private @Nullable Future<?> gathering; private int turn;
+    private final List<Read> gathered = new ArrayList<>(); private @Nullable Future<?> gathering; private final Map<String, Integer> waitingAt = new HashMap<>(); private int turn;
     private @Nullable Future<?> watch;
     private long watchNanos;
 
@@ -81,9 +83,13 @@ private void sendGathered() {
  gathered.clear();
 }
 
+/** Of the node whose turn it is and any other, the one with fewer reads waiting. Every read waits for a leader that is overloaded. */
 private String choose(int newReads) {
  long nowNanos = System.nanoTime();
- return nodes.chooseAmong(pace.nodesFor(newReads, open.size(), nowNanos), turn++, nowNanos);
+ int count = pace.nodesFor(newReads, open.size(), nowNanos);
+ String next = nodes.chooseAmong(count, turn++, nowNanos);
+ String other = nodes.chooseAmong(count, ThreadLocalRandom.current().nextInt(), nowNanos);
+ return waitingAt.getOrDefault(other, 0) < waitingAt.getOrDefault(next, 0) ? other : next;
 }
 
 private void watchWithin(long delayNanos, long nowNanos) {
@@ -160,11 +166,11 @@ private void watchWithin(long delayNanos, long nowNanos) {
             int millis = Math.max(1, deadline.remainingMillis());
             address = node;
             sentNanos = nowNanos;
-            copies++;
+            copies++; waitingAt.merge(node, 1, Integer::sum);
             watchWithin(pace.patienceNanos(), nowNanos);
             links.call(node, ClientProtocol.QUERY, query.toRequest(millis), (long) millis + Nodes.GRACE_MILLIS)
                     .whenComplete((page, failure) -> {
-                        copies--;
+                        copies--; waitingAt.merge(node, -1, Integer::sum);
                         if (failure == null) {
                             pace.answered(System.nanoTime() - nowNanos);
                             succeed(nodes.resultOf(page, node, timeout));

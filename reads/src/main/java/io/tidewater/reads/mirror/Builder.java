@@ -30,6 +30,9 @@ final class Builder implements Holding {
 
     private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+/** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
+private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
+
 /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
 
@@ -126,7 +129,9 @@ Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since
         if (cut.schemaVersion() != wanted.topic().subject.schemaVersion() || built.isDone()) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
-        Mirror mirror = follow(cut.positions(), wanted.since());
+        Subject subject = wanted.topic().subject;
+long since = wanted.since() < Subject.ALWAYS / 2 ? wanted.since() : wanted.since() - SLACK_MICROS / subject.microsPerTime();
+Mirror mirror = follow(cut.positions(), since);
         long beganMillis = Threads.nowMillis();
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
@@ -134,13 +139,13 @@ Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since
                 TRIAL_MILLIS,
                 TimeUnit.MILLISECONDS);
         return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
-                .thenApplyAsync(_ -> load(loader, cut, mirror), tools.loaders())
+                .thenApplyAsync(_ -> load(loader, cut, since, mirror), tools.loaders())
                 .thenAcceptAsync(rows -> built.complete(Optional.of(mirror.serve(rows))), loop);
     }
 
-    private RowsByKey load(Loader loader, Cut cut, Mirror mirror) {
+    private RowsByKey load(Loader loader, Cut cut, long since, Mirror mirror) {
         tools.scans().increment();
-RowsByKey rows = loader.load(wanted.topic().layout, cut, wanted.since(), (readBytes, keptBytes) -> {
+RowsByKey rows = loader.load(wanted.topic().layout, cut, since, (readBytes, keptBytes) -> {
             loadedBytes = keptBytes;
             TidewaterException failure = mirror.failure();
             if (failure != null || readBytes > MAX_READ_BUDGETS * tools.maxBytes()) {
