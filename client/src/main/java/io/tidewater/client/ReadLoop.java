@@ -1,8 +1,5 @@
 package io.tidewater.client;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -11,8 +8,11 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.ClientProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -38,7 +38,10 @@ final class ReadLoop {
     private final ScheduledExecutorService loop;
     private final ReadPace pace = new ReadPace(System.nanoTime());
     private final Set<Read> open = new LinkedHashSet<>();
-    private final List<Read> gathered = new ArrayList<>(); private @Nullable Future<?> gathering; private final Map<String, Integer> waitingAt = new HashMap<>(); private int turn;
+    private final List<Read> gathered = new ArrayList<>();
+    private @Nullable Future<?> gathering;
+    private final Map<String, Integer> waitingAt = new HashMap<>();
+    private int turn;
     private @Nullable Future<?> watch;
     private long watchNanos;
 
@@ -54,7 +57,8 @@ final class ReadLoop {
         Read read = new Read(query, timeout);
         try {
             loop.execute(() -> {
-                open.add(read); gather(read);
+                open.add(read);
+                gather(read);
             });
         } catch (RejectedExecutionException e) {
             read.result.completeExceptionally(Nodes.closed());
@@ -68,31 +72,34 @@ final class ReadLoop {
     }
 
     private void gather(Read read) {
- gathered.add(read);
- if (gathered.size() >= pace.runLength(open.size())) {
-  sendGathered();
- } else if (gathering == null) {
-  gathering = loop.schedule(this::sendGathered, pace.gatheringNanos(), NANOSECONDS);
- }
-}
+        gathered.add(read);
+        if (gathered.size() >= pace.runLength(open.size())) {
+            sendGathered();
+        } else if (gathering == null) {
+            gathering = loop.schedule(this::sendGathered, pace.gatheringNanos(), NANOSECONDS);
+        }
+    }
 
-private void sendGathered() {
- if (gathering != null) { gathering.cancel(false); gathering = null; }
- String node = choose(gathered.size());
- gathered.forEach(read -> read.attemptOn(node));
- gathered.clear();
-}
+    private void sendGathered() {
+        if (gathering != null) {
+            gathering.cancel(false);
+            gathering = null;
+        }
+        String node = choose(gathered.size());
+        gathered.forEach(read -> read.attemptOn(node));
+        gathered.clear();
+    }
 
-/** Of the node whose turn it is and any other, the one with fewer reads waiting. Every read waits for a leader that is overloaded. */
-private String choose(int newReads) {
- long nowNanos = System.nanoTime();
- int count = pace.nodesFor(newReads, open.size(), nowNanos);
- String next = nodes.chooseAmong(count, turn++, nowNanos);
- String other = nodes.chooseAmong(count, ThreadLocalRandom.current().nextInt(), nowNanos);
- return waitingAt.getOrDefault(other, 0) < waitingAt.getOrDefault(next, 0) ? other : next;
-}
+    /** Of the node whose turn it is and any other, the one with fewer reads waiting. Every read waits for a leader that is overloaded. */
+    private String choose(int newReads) {
+        long nowNanos = System.nanoTime();
+        int count = pace.nodesFor(newReads, open.size(), nowNanos);
+        String next = nodes.chooseAmong(count, turn++, nowNanos);
+        String other = nodes.chooseAmong(count, ThreadLocalRandom.current().nextInt(), nowNanos);
+        return waitingAt.getOrDefault(other, 0) < waitingAt.getOrDefault(next, 0) ? other : next;
+    }
 
-private void watchWithin(long delayNanos, long nowNanos) {
+    private void watchWithin(long delayNanos, long nowNanos) {
         if (watch != null) {
             if (watchNanos - nowNanos <= 2 * delayNanos) {
                 return;
@@ -132,7 +139,8 @@ private void watchWithin(long delayNanos, long nowNanos) {
         Read(Query query, Duration timeout) {
             this.query = query;
             this.timeout = timeout;
-            this.deadline = Deadline.afterMillis(timeout.toMillis()); this.sentNanos = System.nanoTime();
+            this.deadline = Deadline.afterMillis(timeout.toMillis());
+            this.sentNanos = System.nanoTime();
         }
 
         void attemptOn(String node) {
@@ -159,18 +167,18 @@ private void watchWithin(long delayNanos, long nowNanos) {
             }
         }
 
-        
-
         private void sendTo(String node) {
             long nowNanos = System.nanoTime();
             int millis = Math.max(1, deadline.remainingMillis());
             address = node;
             sentNanos = nowNanos;
-            copies++; waitingAt.merge(node, 1, Integer::sum);
+            copies++;
+            waitingAt.merge(node, 1, Integer::sum);
             watchWithin(pace.patienceNanos(), nowNanos);
             links.call(node, ClientProtocol.QUERY, query.toRequest(millis), (long) millis + Nodes.GRACE_MILLIS)
                     .whenComplete((page, failure) -> {
-                        copies--; waitingAt.merge(node, -1, Integer::sum);
+                        copies--;
+                        waitingAt.merge(node, -1, Integer::sum);
                         if (failure == null) {
                             pace.answered(System.nanoTime() - nowNanos);
                             succeed(nodes.resultOf(page, node, timeout));

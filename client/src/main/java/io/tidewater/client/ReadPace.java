@@ -16,18 +16,18 @@ final class ReadPace {
     private static final int READS_FOR_A_NODE = 20;
 
     /** Reads are gathered only by a thread that has at least so many a second, and so many open. */
-private static final int GATHERING_READS_PER_SECOND = 1_000;
+    private static final int GATHERING_READS_PER_SECOND = 1_000;
 
-private static final int GATHERING_OPEN_READS = 32;
+    private static final int GATHERING_OPEN_READS = 32;
 
-/** Gathering takes this share of a read's time, and so of the open reads. */
-private static final int GATHERED_SHARE = 16;
+    /** Gathering takes this share of a read's time, and so of the open reads. */
+    private static final int GATHERED_SHARE = 16;
 
-private static final int MAX_RUN = 32;
-private static final long MIN_MEDIAN_NANOS = 100_000;
-private static final long MAX_GATHERING_NANOS = MILLISECONDS.toNanos(4);
+    private static final int MAX_RUN = 32;
+    private static final long MIN_MEDIAN_NANOS = 100_000;
+    private static final long MAX_GATHERING_NANOS = MILLISECONDS.toNanos(4);
 
-private long medianNanos = MAX_PATIENCE_NANOS;
+    private long medianNanos = MAX_PATIENCE_NANOS;
     private long windowNanos;
     private int reads;
     private long readsPerSecond;
@@ -36,28 +36,35 @@ private long medianNanos = MAX_PATIENCE_NANOS;
         windowNanos = nowNanos;
     }
 
-    /** Counts some reads, and says over how many nodes to spread them and the others that are open. */ int nodesFor(int newReads, int openReads, long nowNanos) {
+    /** Counts some reads, and says over how many nodes to spread them and the others that are open. */
+    int nodesFor(int newReads, int openReads, long nowNanos) {
         if (nowNanos - windowNanos >= WINDOW_NANOS) {
             readsPerSecond = reads * WINDOW_NANOS / (nowNanos - windowNanos);
             windowNanos = nowNanos;
             reads = 0;
         }
-        reads += newReads; long busy = Math.max(reads, readsPerSecond) / READS_FOR_A_NODE;
+        reads += newReads;
+        long busy = Math.max(reads, readsPerSecond) / READS_FOR_A_NODE;
         return Math.clamp(Math.max(busy, openReads), MIN_NODES, Integer.MAX_VALUE);
     }
 
     /** Equal steps up and down lead to the median, which a stall's late answers hardly move. */
     void answered(long tookNanos) {
         long stepNanos = Long.signum(tookNanos - medianNanos) * (medianNanos / 16);
-medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS); }
+        medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS);
+    }
 
-/** How many new reads go to one node together. They then share a packet, and so do their answers. */
-int runLength(int openReads) {
- return readsPerSecond < GATHERING_READS_PER_SECOND || openReads < GATHERING_OPEN_READS ? 1 : Math.min(MAX_RUN, openReads / GATHERED_SHARE);
-}
+    /** How many new reads go to one node together. They then share a packet, and so do their answers. */
+    int runLength(int openReads) {
+        return readsPerSecond < GATHERING_READS_PER_SECOND || openReads < GATHERING_OPEN_READS
+                ? 1
+                : Math.min(MAX_RUN, openReads / GATHERED_SHARE);
+    }
 
-/** How long the first of a run may wait for the others. */
-long gatheringNanos() { return Math.min(MAX_GATHERING_NANOS, medianNanos / GATHERED_SHARE); }
+    /** How long the first of a run may wait for the others. */
+    long gatheringNanos() {
+        return Math.min(MAX_GATHERING_NANOS, medianNanos / GATHERED_SHARE);
+    }
 
     /** How long a node may be quiet before it is asked for a sign of life. */
     long patienceNanos() {

@@ -23,6 +23,18 @@ class ReadPaceTest {
     }
 
     @Test
+    void readsGoInRunsOnlyWhenTheyAreFrequentAndManyAreOpen() {
+        pace.nodesFor(500, 500, 0);
+        assertThat(pace.runLength(500)).as("a crowd of slow statements").isEqualTo(1);
+
+        pace.nodesFor(5_000, 500, 500 * MILLI);
+        pace.nodesFor(1, 500, 1_000 * MILLI);
+        assertThat(pace.runLength(8)).isEqualTo(1);
+        assertThat(pace.runLength(160)).isEqualTo(10);
+        assertThat(pace.runLength(50_000)).isEqualTo(32);
+    }
+
+    @Test
     void aStallIsJudgedByUsualReadsAndByTheWorkAlreadyDone() {
         for (int read = 0; read < 1_000; read++) {
             pace.answered(read % 10 == 0 ? 300 * MILLI : 10 * MILLI);

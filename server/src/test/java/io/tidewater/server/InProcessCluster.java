@@ -174,6 +174,16 @@ final class InProcessCluster implements AutoCloseable {
         return post(node, "/v1/sql", Map.of("sql", sql)).ok();
     }
 
+    long metric(int node, String name) {
+        return send(request(node, "/metrics"))
+                .text()
+                .lines()
+                .filter(line ->
+                        line.startsWith("tidewater_" + name + " ") || line.startsWith("tidewater_" + name + "{"))
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
     static void eventually(BooleanSupplier condition) {
         Waiting.await("the condition holds", Deadline.afterMillis(120_000), condition);
     }

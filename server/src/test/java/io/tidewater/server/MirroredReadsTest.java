@@ -218,11 +218,7 @@ class MirroredReadsTest {
 
     private static long mirroredReads() {
         return IntStream.range(0, 3)
-                .mapToObj(
-                        node -> cluster.send(cluster.request(node, "/metrics")).text())
-                .flatMap(String::lines)
-                .filter(line -> line.startsWith("tidewater_short_reads_total"))
-                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .mapToLong(node -> cluster.metric(node, "short_reads_total"))
                 .sum();
     }
 }

@@ -60,9 +60,11 @@ public final class TreeFanout implements Fanout {
     }
 
     @Override
-public boolean isDirect() { return tree.equals(Tree.DIRECT); }
+    public boolean isDirect() {
+        return tree.equals(Tree.DIRECT);
+    }
 
-@Override
+    @Override
     public boolean isRelay(String nodeId) {
         return tree.isRelay(nodeId);
     }

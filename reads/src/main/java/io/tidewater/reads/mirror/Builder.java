@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.concurrent.atomic.LongAdder;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
@@ -15,7 +14,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Makes a mirror. It copies another node's if it can. Otherwise only the subject's first owner loads it by a scan, which costs every
  * node work, and the others wait to copy that. The mirrors' thread owns it.
@@ -30,10 +31,10 @@ final class Builder implements Holding {
 
     private static final long WEIGHING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-/** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
-private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
+    /** A scan starts this much earlier than it must, since other readers' clocks differ, and each would need another. */
+    private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
 
-/** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
+    /** A load may pass over this many times the budget, in rows of other shards and partial rows that merge. */
     private static final int MAX_READ_BUDGETS = 4;
 
     /** A table may be younger than what its reads ask for, so only this much of it is taken for granted. */
@@ -78,12 +79,13 @@ private static final long SLACK_MICROS = TimeUnit.SECONDS.toMicros(10);
                     Copy.Copied copied = outcome.copied();
                     if (copied != null) {
                         tools.copies().increment();
-Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since()));
+                        Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since()));
                         built.complete(Optional.of(mirror.serve(copied.rows())));
                     } else if (first.equals(self)) {
                         scan();
                     } else if (outcome.restMillis() > 0) {
-                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "Node %s could not make it".formatted(first));
+                        throw new TidewaterException(
+                                ErrorCode.UNAVAILABLE, "Node %s could not make it".formatted(first));
                     } else {
                         built.complete(Optional.empty());
                     }
@@ -130,12 +132,17 @@ Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
         Subject subject = wanted.topic().subject;
-long since = wanted.since() < Subject.ALWAYS / 2 ? wanted.since() : wanted.since() - SLACK_MICROS / subject.microsPerTime();
-Mirror mirror = follow(cut.positions(), since);
+        long since = wanted.since() < Subject.ALWAYS / 2
+                ? wanted.since()
+                : wanted.since() - SLACK_MICROS / subject.microsPerTime();
+        Mirror mirror = follow(cut.positions(), since);
         long beganMillis = Threads.nowMillis();
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
-                () -> mirror.find(WaitingReads.Read.until(new Wanted(wanted.topic(), new long[0], wanted.since()), _ -> weighed.complete(null), System.nanoTime() + WEIGHING_NANOS)),
+                () -> mirror.find(WaitingReads.Read.until(
+                        new Wanted(wanted.topic(), new long[0], wanted.since()),
+                        _ -> weighed.complete(null),
+                        System.nanoTime() + WEIGHING_NANOS)),
                 TRIAL_MILLIS,
                 TimeUnit.MILLISECONDS);
         return weighed.thenRun(() -> requireRoom(mirror, Threads.nowMillis() - beganMillis))
@@ -145,7 +152,7 @@ Mirror mirror = follow(cut.positions(), since);
 
     private RowsByKey load(Loader loader, Cut cut, long since, Mirror mirror) {
         tools.scans().increment();
-RowsByKey rows = loader.load(wanted.topic().layout, cut, since, (readBytes, keptBytes) -> {
+        RowsByKey rows = loader.load(wanted.topic().layout, cut, since, (readBytes, keptBytes) -> {
             loadedBytes = keptBytes;
             TidewaterException failure = mirror.failure();
             if (failure != null || readBytes > MAX_READ_BUDGETS * tools.maxBytes()) {

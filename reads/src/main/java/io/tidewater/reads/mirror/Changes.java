@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Lets other nodes copy a mirror while it changes. A copy gets some parts of the rows in each step, and the entries that have
  * come meanwhile for the parts that it has. It does no I/O and reads no clock, and one thread owns it.

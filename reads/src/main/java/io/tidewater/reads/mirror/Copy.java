@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Fetches a new mirror's rows from another node's mirror, a step at a time, which spares the cluster a scan. It asks the
  * donors in turn. The mirrors' thread owns it.

@@ -20,7 +20,7 @@ final class Demand {
     private static final int LOCAL_READS_PER_SECOND = 200;
 
     private static final long CANCELLED_REST_MILLIS = 200;
-private static final long FIRST_REST_MILLIS = 2_000;
+    private static final long FIRST_REST_MILLIS = 2_000;
     private static final long MAX_REST_MILLIS = 600_000;
 
     private static final class Period {
@@ -117,9 +117,12 @@ private static final long FIRST_REST_MILLIS = 2_000;
     }
 
     /** The attempt cost nothing, and is soon made again. */
-void cancelAttempt(long nowMillis) { attempts--; restUntilMillis = nowMillis + CANCELLED_REST_MILLIS; }
+    void cancelAttempt(long nowMillis) {
+        attempts--;
+        restUntilMillis = nowMillis + CANCELLED_REST_MILLIS;
+    }
 
-/** For how long no attempt will be made. */
+    /** For how long no attempt will be made. */
     int restMillis(long nowMillis) {
         return (int) Math.max(0, restUntilMillis - nowMillis);
     }

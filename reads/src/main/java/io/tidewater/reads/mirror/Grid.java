@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+
 /**
  * The nodes in a square. A message for a node goes to the <i>hub</i> that shares its column and lies in a row of the
  * sender's choice, so a node talks to about 2 √N others. Hubs keep nothing, so nodes that disagree only share fewer packets.

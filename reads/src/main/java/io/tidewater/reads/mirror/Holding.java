@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import io.tidewater.core.TidewaterException;
+
 /** Rows in memory that count against the mirrors' budget: a mirror, or a copy on its way to becoming one. */
 interface Holding {
     long sizeBytes();

@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Passes mirrors' questions on to the nodes of its {@link Grid} column. It sends those of one tick together and holds their
  * answers for a moment, so that each neighbour gets one packet for many. The mirrors' thread owns it.
@@ -49,8 +50,11 @@ final class Hub {
                             (answer, failure) -> batch.hold(() -> {
                                 if (failure == null) {
                                     reply.complete(answer);
-                                } else if (TidewaterException.from(failure).code().isTransient()) {
-                                    reply.complete(Rounds.Answer.nothing(question.part().partitions().length));
+                                } else if (TidewaterException.from(failure)
+                                        .code()
+                                        .isTransient()) {
+                                    reply.complete(Rounds.Answer.nothing(
+                                            question.part().partitions().length));
                                 } else {
                                     reply.completeExceptionally(failure);
                                 }

@@ -9,7 +9,6 @@ import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.sql.plan.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,12 +20,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * One subject's rows from a time on. A read waits for a round that began after it came, and is answered at that round's cut.
  * It follows the leaders from some positions at once, and serves when it is given the rows up to those. The mirrors' thread owns it.
  */
 final class Mirror implements Holding {
-    
 
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MAX_FOUND_BYTES = 8 << 20;
@@ -106,14 +105,17 @@ final class Mirror implements Holding {
         rate.count();
         if (failure == null && reads.add(read)) {
             wantRound();
-        } else { read.listener().accept(null);
+        } else {
+            read.listener().accept(null);
         }
     }
 
     /** The next step of another node's copy. Null if that cannot go on from its place. */
     MirrorProtocol.@Nullable Step stepAfter(Changes.Place place) {
         Changes.Update update = rows == null ? null : changes.after(place, rows, System.nanoTime());
-        return update == null ? null : new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
+        return update == null
+                ? null
+                : new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());
     }
 
     /** Keeps up, and frees a few of the rows before a time that no read has lately gone below. */
@@ -238,7 +240,9 @@ final class Mirror implements Holding {
         if (floors == null) {
             return null;
         }
-        if (rounds.takeMoved() || cut == null || !floors.equals(cut.cuts().getFirst().floors())) {
+        if (rounds.takeMoved()
+                || cut == null
+                || !floors.equals(cut.cuts().getFirst().floors())) {
             cut = Token.of(
                     List.of(new Cut(subject.tableId(), rounds.positions().clone(), subject.schemaVersion(), floors)));
         }

@@ -6,7 +6,6 @@ import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Method;
 import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.spi.node.Codecs;
-import io.tidewater.spi.node.GroupMethod;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -22,26 +21,29 @@ final class MirrorProtocol {
     record Part(String leader, int[] partitions, long[] after) {}
 
     /** A question, and the node that is to answer it. */
-record Addressed(String node, Pull pull, Part part) {
- static Addressed of(Pull pull, Rounds.Ask ask) { return new Addressed(ask.source().node(), pull, new Part(ask.source().leader(), ask.partitions(), ask.after())); }
-}
+    record Addressed(String node, Pull pull, Part part) {
+        static Addressed of(Pull pull, Rounds.Ask ask) {
+            return new Addressed(
+                    ask.source().node(), pull, new Part(ask.source().leader(), ask.partitions(), ask.after()));
+        }
+    }
 
-record Find(String owner, Wanted wanted) {}
+    record Find(String owner, Wanted wanted) {}
 
     /**
- * @param restMillis for how long the owner will have no mirror that could answer
- * @param isComing whether its mirror is only late, or being made
- */
-record Reply(@Nullable Found found, int restMillis, boolean isComing) {}
+     * @param restMillis for how long the owner will have no mirror that could answer
+     * @param isComing whether its mirror is only late, or being made
+     */
+    record Reply(@Nullable Found found, int restMillis, boolean isComing) {}
 
     /** @param asksToBuild whether the donor is to make such a mirror if it has none */
-record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
+    record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
 
-/** Once it has all parts, a copy has the donor's rows from this time on and up to these positions. */
-record Step(Changes.Update update, long[] positions, long since, long sizeBytes) {}
+    /** Once it has all parts, a copy has the donor's rows from this time on and up to these positions. */
+    record Step(Changes.Update update, long[] positions, long since, long sizeBytes) {}
 
-/** @param restMillis as in a {@link Reply} */
-record Given(@Nullable Step step, int restMillis) {}
+    /** @param restMillis as in a {@link Reply} */
+    record Given(@Nullable Step step, int restMillis) {}
 
     private static final Codec<Changes.Place> PLACE = Codecs.of(
             (place, out) ->
@@ -113,51 +115,80 @@ record Given(@Nullable Step step, int restMillis) {}
             }));
 
     private static final Codec<Addressed> ADDRESSED = Codecs.of(
- (question, out) -> { Codecs.TEXT.encode(question.node(), out); PULL_COMMON.encode(question.pull(), out); PART.encode(question.part(), out); },
- in -> new Addressed(Codecs.TEXT.decode(in), PULL_COMMON.decode(in), PART.decode(in)));
+            (question, out) -> {
+                Codecs.TEXT.encode(question.node(), out);
+                PULL_COMMON.encode(question.pull(), out);
+                PART.encode(question.part(), out);
+            },
+            in -> new Addressed(Codecs.TEXT.decode(in), PULL_COMMON.decode(in), PART.decode(in)));
 
-private static final Codec<Wanted> WANTED = Codecs.of(
- (wanted, out) -> { TOPIC.encode(wanted.topic(), out); LONGS.encode(wanted.keys(), out); out.writeLong(wanted.since()); },
- in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong()));
+    private static final Codec<Wanted> WANTED = Codecs.of(
+            (wanted, out) -> {
+                TOPIC.encode(wanted.topic(), out);
+                LONGS.encode(wanted.keys(), out);
+                out.writeLong(wanted.since());
+            },
+            in -> new Wanted(TOPIC.decode(in), LONGS.decode(in), in.readLong()));
 
-private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
+    private static final Codec<Reply> REPLY = Codecs.of(MirrorProtocol::encodeReply, MirrorProtocol::decodeReply);
 
-static final Method<Addressed, Rounds.Answer> PULL = new Method<>(800, "pull", Method.Lane.READS, ADDRESSED, ANSWER);
+    static final Method<Addressed, Rounds.Answer> PULL =
+            new Method<>(800, "pull", Method.Lane.READS, ADDRESSED, ANSWER);
 
-static final Method<Addressed, Rounds.Answer> PASS_PULL = new Method<>(801, "pass pull", Method.Lane.READS, ADDRESSED, ANSWER);
+    static final Method<Addressed, Rounds.Answer> PASS_PULL =
+            new Method<>(801, "pass pull", Method.Lane.READS, ADDRESSED, ANSWER);
 
-static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
+    static final Method<Wanted, Reply> FIND = new Method<>(802, "find", Method.Lane.READS, WANTED, REPLY);
 
-static final Method<Find, Reply> PASS_FIND = new Method<>(803, "pass find", Method.Lane.READS,
- Codecs.of((find, out) -> { Codecs.TEXT.encode(find.owner(), out); WANTED.encode(find.wanted(), out); }, in -> new Find(Codecs.TEXT.decode(in), WANTED.decode(in))), REPLY);
+    static final Method<Find, Reply> PASS_FIND = new Method<>(
+            803,
+            "pass find",
+            Method.Lane.READS,
+            Codecs.of(
+                    (find, out) -> {
+                        Codecs.TEXT.encode(find.owner(), out);
+                        WANTED.encode(find.wanted(), out);
+                    },
+                    in -> new Find(Codecs.TEXT.decode(in), WANTED.decode(in))),
+            REPLY);
 
-static final Method<Copying, Given> COPY = new Method<>(804, "copy", Method.Lane.READS,
- Codecs.of((copying, out) -> { PULL_COMMON.encode(copying.wanted(), out); PLACE.encode(copying.place(), out); out.writeBoolean(copying.asksToBuild()); },
-   in -> new Copying(PULL_COMMON.decode(in), PLACE.decode(in), in.readBoolean())),
- Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
+    static final Method<Copying, Given> COPY = new Method<>(
+            804,
+            "copy",
+            Method.Lane.READS,
+            Codecs.of(
+                    (copying, out) -> {
+                        PULL_COMMON.encode(copying.wanted(), out);
+                        PLACE.encode(copying.place(), out);
+                        out.writeBoolean(copying.asksToBuild());
+                    },
+                    in -> new Copying(PULL_COMMON.decode(in), PLACE.decode(in), in.readBoolean())),
+            Codecs.of(MirrorProtocol::encodeGiven, MirrorProtocol::decodeGiven));
 
-private MirrorProtocol() {}
+    private MirrorProtocol() {}
 
-private static void encodeGiven(Given given, ByteBuf out) {
- Step step = given.step();
- out.writeInt(given.restMillis());
- if (step != null) {
-  PLACE.encode(step.update().place(), out);
-  ENTRIES.encode(step.update().entries(), out);
-  Codecs.BYTES.encode(step.update().rows(), out);
-  LONGS.encode(step.positions(), out);
-  out.writeLong(step.since()).writeLong(step.sizeBytes());
- }
-}
+    private static void encodeGiven(Given given, ByteBuf out) {
+        Step step = given.step();
+        out.writeInt(given.restMillis());
+        if (step != null) {
+            PLACE.encode(step.update().place(), out);
+            ENTRIES.encode(step.update().entries(), out);
+            Codecs.BYTES.encode(step.update().rows(), out);
+            LONGS.encode(step.positions(), out);
+            out.writeLong(step.since()).writeLong(step.sizeBytes());
+        }
+    }
 
-private static Given decodeGiven(ByteBuf in) {
- int restMillis = in.readInt();
- if (!in.isReadable()) { return new Given(null, restMillis); }
- Changes.Update update = new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in));
- return new Given(new Step(update, LONGS.decode(in), in.readLong(), in.readLong()), restMillis);
-}
+    private static Given decodeGiven(ByteBuf in) {
+        int restMillis = in.readInt();
+        if (!in.isReadable()) {
+            return new Given(null, restMillis);
+        }
+        Changes.Update update = new Changes.Update(PLACE.decode(in), ENTRIES.decode(in), Codecs.BYTES.decode(in));
+        return new Given(new Step(update, LONGS.decode(in), in.readLong(), in.readLong()), restMillis);
+    }
 
-private static void encodeReply(Reply reply, ByteBuf out) {
+    private static void encodeReply(Reply reply, ByteBuf out) {
         Found found = reply.found();
         out.writeInt(reply.restMillis()).writeBoolean(reply.isComing());
         if (found != null) {
@@ -167,8 +198,11 @@ private static void encodeReply(Reply reply, ByteBuf out) {
     }
 
     private static Reply decodeReply(ByteBuf in) {
-        int restMillis = in.readInt(); boolean isComing = in.readBoolean();
-Found found = in.isReadable() ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in)) : null;
-return new Reply(found, restMillis, isComing);
+        int restMillis = in.readInt();
+        boolean isComing = in.readBoolean();
+        Found found = in.isReadable()
+                ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in))
+                : null;
+        return new Reply(found, restMillis, isComing);
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the rows of some keys at a fresh cut: in this node's own mirror if it has one, and else in an owner's. All the
  * work is done on one thread, which also has the sockets for it.
@@ -22,9 +23,9 @@ public final class MirrorService implements AutoCloseable {
     private static final int COPY_WEIGHT = 1_000;
 
     /** After this long a read may try the general path, which names what is missing. */
-private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-private final Sources sources;
+    private final Sources sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
     private final Mirrors mirrors;
@@ -39,9 +40,9 @@ private final Sources sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         Routes routes = new Routes(sources.node().nodeId());
         Puller puller = new Puller(sources, loop, routes);
-this.mirrors = new Mirrors(sources, puller, loaders);
-this.errands = new Errands(sources, loop, routes, puller.trickle);
-sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
+        this.mirrors = new Mirrors(sources, puller, loaders);
+        this.errands = new Errands(sources, loop, routes, puller.trickle);
+        sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node().peers().serve(MirrorProtocol.COPY, (step, _) -> CompletableFuture.completedFuture(give(step)));
     }
 
@@ -68,34 +69,43 @@ sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wan
         boolean ownsAll = shards.size() == 1 && owners.contains(sources.node().nodeId());
         Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? owners.size() : 0);
         long now = System.nanoTime();
-if (mirror != null) {
- mirror.find(new WaitingReads.Read(wanted, listener, now + PATIENCE_NANOS, now + Math.min(Errands.WAIT_NANOS, spareNanos)));
- return;
-}
-Errands.Shard shard = shardOf(wanted, shards);
-if (shard == null || now - shard.restUntilNanos < 0) {
- listener.accept(null);
-} else {
- errands.run(shard, WaitingReads.Read.until(new Wanted(shard.topic, wanted.keys(), wanted.since()), listener, now + spareNanos));
-}
-}
+        if (mirror != null) {
+            mirror.find(new WaitingReads.Read(
+                    wanted, listener, now + PATIENCE_NANOS, now + Math.min(Errands.WAIT_NANOS, spareNanos)));
+            return;
+        }
+        Errands.Shard shard = shardOf(wanted, shards);
+        if (shard == null || now - shard.restUntilNanos < 0) {
+            listener.accept(null);
+        } else {
+            errands.run(
+                    shard,
+                    WaitingReads.Read.until(
+                            new Wanted(shard.topic, wanted.keys(), wanted.since()), listener, now + spareNanos));
+        }
+    }
 
-private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
- Topic topic = wanted.topic();
- int shardCount = topic.subject.shardCount();
- Mirror mirror = mirrors.having(topic, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
- if (mirror == null) {
-  // A mirror that starts too late for this read may still serve others.
-  int restMillis = mirrors.serving(topic) == null ? mirrors.restMillis(topic) : 0;
-  return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, mirrors.isComing(topic)));
- }
- CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
- long untilNanos = System.nanoTime() + Errands.WAIT_NANOS;
- mirror.find(WaitingReads.Read.until(wanted, found -> reply.complete(new MirrorProtocol.Reply(found, 0, found == null && System.nanoTime() - untilNanos >= 0)), untilNanos));
- return reply;
-}
+    private CompletableFuture<MirrorProtocol.Reply> findAsOwner(Wanted wanted) {
+        Topic topic = wanted.topic();
+        int shardCount = topic.subject.shardCount();
+        Mirror mirror = mirrors.having(topic, wanted.since(), shardCount == 1 ? 1 : 2 * shardCount);
+        if (mirror == null) {
+            // A mirror that starts too late for this read may still serve others.
+            int restMillis = mirrors.serving(topic) == null ? mirrors.restMillis(topic) : 0;
+            return CompletableFuture.completedFuture(
+                    new MirrorProtocol.Reply(null, restMillis, mirrors.isComing(topic)));
+        }
+        CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
+        long untilNanos = System.nanoTime() + Errands.WAIT_NANOS;
+        mirror.find(WaitingReads.Read.until(
+                wanted,
+                found -> reply.complete(
+                        new MirrorProtocol.Reply(found, 0, found == null && System.nanoTime() - untilNanos >= 0)),
+                untilNanos));
+        return reply;
+    }
 
-private MirrorProtocol.Given give(MirrorProtocol.Copying copying) {
+    private MirrorProtocol.Given give(MirrorProtocol.Copying copying) {
         MirrorProtocol.Pull wanted = copying.wanted();
         boolean isNew = copying.place().parts() == 0;
         Mirror mirror = isNew && copying.asksToBuild()

@@ -1,10 +1,8 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
-import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.task.Threads;
@@ -13,10 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,11 +26,8 @@ final class Mirrors {
     private static final int MAX_MIRRORS = 32;
     private static final int MAX_BUILDS = 4;
 
-    
-
     private static final class Slot {
         final Demand demand = new Demand(Threads.nowMillis());
-        
 
         @Nullable
         Mirror serving;
@@ -52,16 +45,24 @@ final class Mirrors {
         }
     }
 
-    private final EventExecutor loop; private final Builder.Tools tools; private final long maxBytes;
+    private final EventExecutor loop;
+    private final Builder.Tools tools;
+    private final long maxBytes;
     private final Map<Topic, Slot> slots = new HashMap<>();
     private volatile long usedBytes;
     private volatile long servingCount;
     private boolean ticking;
 
     Mirrors(Sources sources, Puller puller, Executor loaders) {
-this.loop = puller.loop; this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS); this.tools = new Builder.Tools(sources, puller, loaders, maxBytes,
- sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
- sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
+        this.loop = puller.loop;
+        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS);
+        this.tools = new Builder.Tools(
+                sources,
+                puller,
+                loaders,
+                maxBytes,
+                sources.node().metrics().counter("mirror_copies_total", "Mirrors that were copied from another node"),
+                sources.node().metrics().counter("mirror_scans_total", "Mirrors that were loaded by a scan"));
         sources.node().metrics().gauge("mirror_bytes", "Memory in this node's mirrors", () -> usedBytes);
         sources.node().metrics().gauge("mirrors", "Mirrors that answer reads on this node", () -> servingCount);
     }
@@ -90,13 +91,14 @@ this.loop = puller.loop; this.maxBytes = sources.node().bytesFor(MemoryShare.MIR
     }
 
     /** Its mirror from any time on, if there is one. No read is counted. */
-@Nullable Mirror serving(Topic topic) {
- Slot slot = slots.get(topic);
- Mirror mirror = slot == null ? null : slot.serving;
- return mirror != null && mirror.failure() == null ? mirror : null;
-}
+    @Nullable
+    Mirror serving(Topic topic) {
+        Slot slot = slots.get(topic);
+        Mirror mirror = slot == null ? null : slot.serving;
+        return mirror != null && mirror.failure() == null ? mirror : null;
+    }
 
-/** What a mirror gave was not enough for a read, which needs the rows from this time on. */
+    /** What a mirror gave was not enough for a read, which needs the rows from this time on. */
     void missed(Topic topic, long since) {
         Slot slot = slots.get(topic);
         if (slot != null) {
@@ -105,16 +107,18 @@ this.loop = puller.loop; this.maxBytes = sources.node().bytesFor(MemoryShare.MIR
     }
 
     /** Whether the subject has no mirror here, but is about to. */
-boolean isComing(Topic topic) {
- Slot slot = slots.get(topic);
- return slot != null && slot.serving == null && (slot.building != null || (slot.demand.wantsMirror(Threads.nowMillis()) && hasPlaceFor(slot)));
-}
+    boolean isComing(Topic topic) {
+        Slot slot = slots.get(topic);
+        return slot != null
+                && slot.serving == null
+                && (slot.building != null || (slot.demand.wantsMirror(Threads.nowMillis()) && hasPlaceFor(slot)));
+    }
 
-/** For how long no further mirror of the subject will be made here. */
-int restMillis(Topic topic) {
- Slot slot = slots.get(topic);
- return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());
-}
+    /** For how long no further mirror of the subject will be made here. */
+    int restMillis(Topic topic) {
+        Slot slot = slots.get(topic);
+        return slot == null ? 0 : slot.demand.restMillis(Threads.nowMillis());
+    }
 
     private void keepTicking() {
         if (!ticking && !slots.isEmpty()) {
@@ -145,7 +149,9 @@ int restMillis(Topic topic) {
     private boolean tick(Topic topic, Slot slot, long now) {
         slot.demand.tick(now);
         if (slot.demand.isIdle(now)) {
-            slot.holdings().toList().forEach(holding -> holding.end(new TidewaterException(ErrorCode.UNAVAILABLE, "It is not read")));
+            slot.holdings()
+                    .toList()
+                    .forEach(holding -> holding.end(new TidewaterException(ErrorCode.UNAVAILABLE, "It is not read")));
             return false;
         }
         Mirror serving = slot.serving;
@@ -157,7 +163,8 @@ int restMillis(Topic topic) {
             serving.tick(slot.building != null ? Subject.ALWAYS : slot.demand.oldestWanted());
         }
         if (slot.building != null) {
-            slot.building.tick(); } else if (slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
+            slot.building.tick();
+        } else if (slot.demand.wantsMirror(now) && hasPlaceFor(slot)) {
             build(topic, slot, slot.demand.beginAttempt(now));
         }
         return true;
@@ -170,22 +177,25 @@ int restMillis(Topic topic) {
 
     private void build(Topic topic, Slot slot, long since) {
         Builder builder = new Builder(tools, topic, since, maxBytes - usedBytes);
-slot.building = builder;
-builder.start().whenCompleteAsync((mirror, problem) -> {
- slot.building = null;
- if (problem != null) {
-   end(topic, slot, TidewaterException.from(problem));
- } else if (mirror.isEmpty()) {
-   slot.demand.cancelAttempt(Threads.nowMillis());
- } else {
-   // The one before answers the reads that it has, and is then never asked again.
-   slot.serving = mirror.get();
-   slot.demand.endAttempt(Threads.nowMillis(), false);
- }
-}, loop);
-}
+        slot.building = builder;
+        builder.start()
+                .whenCompleteAsync(
+                        (mirror, problem) -> {
+                            slot.building = null;
+                            if (problem != null) {
+                                end(topic, slot, TidewaterException.from(problem));
+                            } else if (mirror.isEmpty()) {
+                                slot.demand.cancelAttempt(Threads.nowMillis());
+                            } else {
+                                // The one before answers the reads that it has, and is then never asked again.
+                                slot.serving = mirror.get();
+                                slot.demand.endAttempt(Threads.nowMillis(), false);
+                            }
+                        },
+                        loop);
+    }
 
-private static void end(Topic topic, Slot slot, TidewaterException failure) {
+    private static void end(Topic topic, Slot slot, TidewaterException failure) {
         if (failure.code() == ErrorCode.INTERNAL) {
             LOG.warn("A mirror of table {} has failed", topic.subject.tableId(), failure);
         } else {

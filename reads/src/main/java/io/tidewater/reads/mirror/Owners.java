@@ -4,12 +4,12 @@ import io.tidewater.core.Rendezvous;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
-import java.util.random.RandomGenerator;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+
 /** Which nodes keep a subject's mirrors for all the others. Every node works out the same from the cluster's state. */
 final class Owners {
     /** A smaller cluster has one owner for a subject, since each has every leader go through its new rows. */

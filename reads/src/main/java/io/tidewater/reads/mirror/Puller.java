@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+
 /** Starts the rounds of all of a node's mirrors, and carries their questions, directly or through hubs. The mirrors' thread owns it. */
 final class Puller {
     static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -33,7 +34,8 @@ final class Puller {
         void hear(Rounds.Ask ask, Rounds.@Nullable Answer answer, @Nullable Throwable failure);
     }
 
-    final EventExecutor loop; final Trickle trickle;
+    final EventExecutor loop;
+    final Trickle trickle;
     private final Sources sources;
     private final Peers peers;
     private final Routes routes;
@@ -52,7 +54,8 @@ final class Puller {
         peers = sources.node().peers();
         own = new PullServer(sources, loop);
         hub = new Hub(loop, () -> routes().tickNanos(), this::callDirectly);
-        starts = new Ticks(loop); trickle = new Trickle(this::nodeCount, System.nanoTime());
+        starts = new Ticks(loop);
+        trickle = new Trickle(this::nodeCount, System.nanoTime());
         peers.serve(MirrorProtocol.PULL, (question, _) -> own.pull(question.pull(), question.part()));
         peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> hub.pass(question));
         Metrics metrics = sources.node().metrics();

@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import java.util.concurrent.TimeUnit;
+
 /** How often something has lately happened. It reads no clock, and one thread owns it. */
 final class Rate {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -27,7 +27,11 @@ final class Rounds {
     private static final int FEW_LEADERS = 8;
 
     /** A node, and the leader whose partitions it is asked for. It is that leader, or one of its followers. */
-    record Source(String node, String leader) { boolean isLeader() { return node.equals(leader); } }
+    record Source(String node, String leader) {
+        boolean isLeader() {
+            return node.equals(leader);
+        }
+    }
 
     /** Asks for the rows after some positions. */
     record Ask(long round, Source source, int[] partitions, long[] after) {}
@@ -37,8 +41,12 @@ final class Rounds {
      * @param proved whether those positions have all that was replicated when the question came. Otherwise there is more
      */
     record Answer(long[] through, boolean proved, byte[] entries) {
-static Answer nothing(int partitionCount) { long[] through = new long[partitionCount]; Arrays.fill(through, NOT_GIVEN); return new Answer(through, true, new byte[0]); }
-}
+        static Answer nothing(int partitionCount) {
+            long[] through = new long[partitionCount];
+            Arrays.fill(through, NOT_GIVEN);
+            return new Answer(through, true, new byte[0]);
+        }
+    }
 
     private final long[] positions;
     private final BitSet open = new BitSet();
@@ -64,9 +72,11 @@ static Answer nothing(int partitionCount) { long[] through = new long[partitionC
         return !open.isEmpty();
     }
 
-    boolean isHalfDone() { return 2 * open.cardinality() <= positions.length; }
+    boolean isHalfDone() {
+        return 2 * open.cardinality() <= positions.length;
+    }
 
-/** How far the entries go that have been taken. Between rounds they are a fresh cut. */
+    /** How far the entries go that have been taken. Between rounds they are a fresh cut. */
     long[] positions() {
         return positions;
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+
 /**
  * Chooses this node's hubs. Seldom senders all use the {@link Grid}'s first row, where their questions meet and share packets.
  * A busy one fills packets by itself, and uses its own row, which spreads the work. It does no I/O, and one thread owns it.

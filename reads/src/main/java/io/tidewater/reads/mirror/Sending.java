@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Some questions on their way through hubs. Those of a hub that fails, or is silent while most others have answered, go
  * through another as well, and each gets one outcome. It does no I/O and reads no clock, and one thread owns it.
@@ -75,7 +76,8 @@ final class Sending {
             return List.of();
         }
         silent.keySet().forEach(hub -> routes.avoid(hub, nowNanos));
-        List<Rounds.Ask> waiting = silent.values().stream().flatMap(List::stream).toList();
+        List<Rounds.Ask> waiting =
+                silent.values().stream().flatMap(List::stream).toList();
         silent.clear();
         return copy(waiting, nowNanos);
     }

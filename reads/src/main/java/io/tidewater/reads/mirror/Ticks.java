@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+
 /** Runs work together, so that its messages share packets, and after a pause at once. The loop's thread owns it. */
 final class Ticks {
     private final EventExecutor loop;

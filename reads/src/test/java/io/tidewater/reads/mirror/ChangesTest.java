@@ -26,7 +26,7 @@ class ChangesTest {
     private final RowsByKey original = new RowsByKey(LAYOUT);
     private final Changes changes = new Changes(1);
     private final Random random = new Random(1);
-private long nowNanos;
+    private long nowNanos;
 
     @Test
     void aCopyThatTakesManyStepsWhileRowsComeHasEachOnce() {
@@ -47,9 +47,13 @@ private long nowNanos;
         for (long key = -KEYS; key < 0; key++) {
             assertThat(bytesOf(copy.find(key))).isEqualTo(bytesOf(original.find(key)));
         }
-        assertThat(new Changes(2).after(place, original, nowNanos)).as("another mirror").isNull();
+        assertThat(new Changes(2).after(place, original, nowNanos))
+                .as("another mirror")
+                .isNull();
         IntStream.range(0, 12).forEach(_ -> round(100_000));
-        assertThat(changes.after(place, original, nowNanos)).as("too far behind").isNull();
+        assertThat(changes.after(place, original, nowNanos))
+                .as("too far behind")
+                .isNull();
     }
 
     private void round(int rows) {

@@ -18,31 +18,40 @@ class OwnersTest {
 
     @Test
     void whenAZoneOrANodeGoesOrComesEveryShardKeepsAnOwnerForTheNewOneToCopy() {
- ClusterState healthy = cluster(300, _ -> false);
- int count = Owners.shardCount(healthy, WHOLE);
+        ClusterState healthy = cluster(300, _ -> false);
+        int count = Owners.shardCount(healthy, WHOLE);
 
- assertThat(count).isEqualTo(32);
- for (int shard = 0; shard < count; shard++) {
-  Subject subject = WHOLE.inShard(shard, count);
-  List<String> before = Owners.of(healthy, subject);
-  List<IntPredicate> losses = List.of(node -> node % 3 == 0, node -> node % 3 == 1, node -> node % 3 == 2,
-     node -> before.getFirst().equals("n" + node), node -> before.getLast().equals("n" + node));
-  for (IntPredicate down : losses) {
-   assertThat(Owners.of(cluster(300, down), subject)).hasSize(2).containsAnyElementsOf(before).noneMatch(owner -> down.test(Integer.parseInt(owner.substring(1))));
-  }
- }
-}
+        assertThat(count).isEqualTo(32);
+        for (int shard = 0; shard < count; shard++) {
+            Subject subject = WHOLE.inShard(shard, count);
+            List<String> before = Owners.of(healthy, subject);
+            List<IntPredicate> losses = List.of(
+                    node -> node % 3 == 0,
+                    node -> node % 3 == 1,
+                    node -> node % 3 == 2,
+                    node -> before.getFirst().equals("n" + node),
+                    node -> before.getLast().equals("n" + node));
+            for (IntPredicate down : losses) {
+                assertThat(Owners.of(cluster(300, down), subject))
+                        .hasSize(2)
+                        .containsAnyElementsOf(before)
+                        .noneMatch(owner -> down.test(Integer.parseInt(owner.substring(1))));
+            }
+        }
+    }
 
-@Test
-void aSubjectWithoutARunningOwnerGetsOthers() {
- for (int size : new int[] {3, 12}) {
-  List<String> before = Owners.of(cluster(size, _ -> false), WHOLE);
+    @Test
+    void aSubjectWithoutARunningOwnerGetsOthers() {
+        for (int size : new int[] {3, 12}) {
+            List<String> before = Owners.of(cluster(size, _ -> false), WHOLE);
 
-  assertThat(Owners.of(cluster(size, node -> before.contains("n" + node)), WHOLE)).hasSameSizeAs(before).doesNotContainAnyElementsOf(before);
- }
-}
+            assertThat(Owners.of(cluster(size, node -> before.contains("n" + node)), WHOLE))
+                    .hasSameSizeAs(before)
+                    .doesNotContainAnyElementsOf(before);
+        }
+    }
 
-static ClusterState cluster(int size, IntPredicate down) {
+    static ClusterState cluster(int size, IntPredicate down) {
         Map<String, Member> members = IntStream.range(0, size)
                 .mapToObj(node -> new Member(
                         "n" + node,

@@ -19,9 +19,9 @@ public interface Fanout {
     <C, P, R> void serve(GroupMethod<C, P, R> method, Handler<C, P, R> handler);
 
     /** Whether the cluster is small enough to do without relays. */
-boolean isDirect();
+    boolean isDirect();
 
-/** Every query waits for such a node, so long work is better done on another. */
+    /** Every query waits for such a node, so long work is better done on another. */
     boolean isRelay(String nodeId);
 
     /** What this node's questions have shown of the others. Those who ask keep it up. */
