@@ -3,12 +3,20 @@ package io.tidewater.server.write;
 /**
  * How many bytes of writes may be on their way through the log. Whatever is short, be it CPU, disk or network on any replica,
  * shows as a standing queue: even the quickest write of a period is late. The window then shrinks, so that the queue forms
- * in front of the log, where it can be fair. It reads no clock, and one thread at a time uses it.
+ * in front of the log, where it can be fair.
+ *
+ * <p>A disk that is slow to answer also makes every write late, but then it takes a larger window to carry the same load. So
+ * nothing is cut until the delay has been long for a second. See journal/burst-tails.md. It reads no clock, and one thread at a
+ * time uses it.
  */
 final class WriteWindow {
     static final long PERIOD_NANOS = 100_000_000;
 
     private static final long TOLERATED_NANOS = 10_000_000;
+    private static final long ALARMING_NANOS = 50_000_000;
+
+    /** An overload begins after so many alarming periods in a row, and ends after as many in which the window had room. */
+    private static final int TELLING_PERIODS = 10;
 
     /** However large they are, so that copying one overlaps with syncing another. */
     private static final int MIN_WRITES = 3;
@@ -21,6 +29,11 @@ final class WriteWindow {
 
     /** What a write takes when it meets no queue. */
     private long unloadedNanos = Long.MAX_VALUE;
+
+    private boolean overloaded;
+
+    /** Periods in a row that speak against {@link #overloaded}. */
+    private int contraryPeriods;
 
     private long periodStartNanos;
     private long quickestNanos = Long.MAX_VALUE;
@@ -66,19 +79,33 @@ final class WriteWindow {
             return;
         }
         unloadedNanos = Math.min(unloadedNanos, quickestNanos);
+        judgeLoad();
         // Without any answer, the window may be full of writes to partitions that are stuck, which must not hold up
         // others.
-        if (quickestNanos == Long.MAX_VALUE || quickestNanos - unloadedNanos <= TOLERATED_NANOS) {
+        if (!overloaded || quickestNanos == Long.MAX_VALUE || quickestNanos - unloadedNanos <= TOLERATED_NANOS) {
             limitBytes = Math.min(maxBytes, limitBytes + limitBytes / 4);
         } else if (limitBytes > minBytes) {
             double share = Math.max(0.5, (unloadedNanos + 0.75 * TOLERATED_NANOS) / quickestNanos);
             limitBytes = Math.max(minBytes, (long) (Math.min(limitBytes, mostOpenBytes) * share));
-        } else {
-            // What is left of the delay is not this node's queue, but a slower disk or a longer way.
+        } else if (mostOpenBytes < 3 * minBytes || openWrites <= 2 * MIN_WRITES) {
+            // What a larger window let in has drained. What is left of the delay is a slower disk or a longer way.
             unloadedNanos = quickestNanos;
         }
         periodStartNanos = nowNanos;
         quickestNanos = Long.MAX_VALUE;
         mostOpenBytes = openBytes;
+    }
+
+    private void judgeLoad() {
+        if (quickestNanos == Long.MAX_VALUE) {
+            return;
+        }
+        boolean late = quickestNanos - unloadedNanos > ALARMING_NANOS;
+        boolean contrary = overloaded ? !late && mostOpenBytes < limitBytes : late;
+        contraryPeriods = contrary ? contraryPeriods + 1 : 0;
+        if (contraryPeriods == TELLING_PERIODS) {
+            overloaded = !overloaded;
+            contraryPeriods = 0;
+        }
     }
 }

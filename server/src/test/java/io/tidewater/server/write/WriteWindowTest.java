@@ -1,5 +1,6 @@
 package io.tidewater.server.write;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -53,6 +54,42 @@ class WriteWindowTest {
         window.advance(now + 3 * WriteWindow.PERIOD_NANOS);
 
         assertThat(window.hasRoom()).isTrue();
+    }
+
+    /** The disk has room for any load. After five seconds a sync takes 20 ms at the median, and 160 at p99. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDiskThatIsOnlySlowToAnswerStartsNoQueue(boolean afterFlood) {
+        if (afterFlood) {
+            flood(10, 2);
+        }
+        Random random = new Random(1);
+        int waiting = 0;
+        int mostWaiting = 0;
+        long syncEndNanos = 0;
+        long nextEndNanos = 0;
+        for (int millis = 0; millis < 60_000; millis++, now += MILLISECOND) {
+            if (now >= syncEndNanos) {
+                syncEndNanos = Math.max(now, nextEndNanos);
+                nextEndNanos = syncEndNanos + (millis < 5_000 ? 2 : (long) Math.exp(random.nextGaussian(3, 0.9))) * MILLISECOND;
+            }
+            finishWrites();
+            for (waiting++; waiting > 0 && window.hasRoom(); waiting--) {
+                window.opened(WRITE_BYTES);
+                open.add(new Open(now, nextEndNanos));
+            }
+            mostWaiting = millis < 5_000 ? 0 : Math.max(mostWaiting, waiting);
+        }
+
+        assertThat(mostWaiting).isZero();
+    }
+
+    private void finishWrites() {
+        while (!open.isEmpty() && open.getFirst().doneNanos() <= now) {
+            window.closed(WRITE_BYTES);
+            window.replicatedAfter(now - open.remove().sentNanos());
+        }
+        window.advance(now);
     }
 
     private Figures flood(int seconds, int delayMillis) {
