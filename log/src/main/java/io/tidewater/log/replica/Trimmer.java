@@ -34,6 +34,11 @@ public final class Trimmer {
     /** The oldest segment can go once the log is synced to here; -1 while it is still in use. */
     private long releasedAt = -1;
 
+    /** The segment that {@link #hasWantedRows} last looked at, which takes a search in every replica; 0 for none. */
+    private int searchedSegment;
+
+    private boolean foundWantedRows;
+
     public Trimmer(Wal wal, Backlog backlog, long budgetBytes, long windowBytes, long segmentBytes) {
         this.budgetBytes = budgetBytes;
         this.wal = wal;
@@ -49,6 +54,7 @@ public final class Trimmer {
 
     public void keepAfter(long tableId, long @Nullable [] positions) {
         wanted.compute(tableId, (_, _) -> positions);
+        searchedSegment = 0;
     }
 
     public void step(Collection<Replica> replicas) {
@@ -78,12 +84,18 @@ public final class Trimmer {
                 && wal.hasSlack()
                 && wal.sizeBytes() < budgetBytes / 2
                 && unneededBytes() < MAX_WANTED_ALLOWANCES * allowanceBytes()
-                && replicas.stream().anyMatch(replica -> {
-                    long[] positions = wanted.get(replica.id().tableId());
-                    return positions != null
-                            && replica.hasRowsThrough(
-                                    segment, positions[replica.id().partition()]);
-                });
+                && hasWantedRows(segment, replicas);
+    }
+
+    private boolean hasWantedRows(int segment, Collection<Replica> replicas) {
+        if (segment != searchedSegment) {
+            searchedSegment = segment;
+            foundWantedRows = replicas.stream().anyMatch(replica -> {
+                long[] positions = wanted.get(replica.id().tableId());
+                return positions != null && replica.hasRowsThrough(segment, positions[replica.id().partition()]);
+            });
+        }
+        return foundWantedRows;
     }
 
     private long unneededBytes() {
