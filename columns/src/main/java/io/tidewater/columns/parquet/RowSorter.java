@@ -15,9 +15,10 @@ final class RowSorter {
     /** A key's leading bits above its row number. */
     private long[] packed = new long[0];
 
+    /** Only for keys that take several rounds. Others are not needed once they are packed, and lend their own array. */
     private long[] spare = new long[0];
 
-    /** Fills {@code order} with the rows of {@code keys}, least key first. */
+    /** Fills {@code order} with the rows of {@code keys}, least key first. It may overwrite the keys. */
     void sort(Values keys, int[] order) {
         for (int row = 0; row < keys.size; row++) {
             order[row] = row;
@@ -25,12 +26,14 @@ final class RowSorter {
         regroup(keys, order);
     }
 
-    /** Sorts an order by other keys. Rows with equal keys keep their order. */
+    /**
+     * Sorts an order by other keys. Rows with equal keys keep their order. Numbers that are less than 2^40 apart
+     * are left in sorted order themselves.
+     */
     void regroup(Values keys, int[] order) {
         if (packed.length < keys.size) {
             packed = new long[order.length];
-            spare = new long[order.length];
-        }
+            }
         sort(keys, order, 0, keys.size, 0);
     }
 
@@ -57,12 +60,20 @@ final class RowSorter {
         for (int index = from; index < to; index++) {
             packed[index] = (packed[index] - least) >>> droppedBits << rowBits | order[index];
         }
-        long[] sorted = sortPacked(from, to, rowBits, keyBits - droppedBits);
+        boolean lastRound = !binary && droppedBits == 0;
+        if (!lastRound && spare.length < keys.size) {
+            spare = new long[order.length];
+        }
+        boolean lends = lastRound && to - from == keys.size;
+        long[] sorted = sortPacked(lends ? keys.words : spare, from, to, rowBits, keyBits - droppedBits);
         long rowMask = (1L << rowBits) - 1;
         for (int index = from; index < to; index++) {
             order[index] = (int) (sorted[index] & rowMask);
         }
-        for (int start = from, end; (binary || droppedBits > 0) && start < to; start = end) {
+        for (int index = from; lends && index < to; index++) {
+            keys.words[index] = (sorted[index] >>> rowBits) + least;
+        }
+        for (int start = from, end; !lastRound && start < to; start = end) {
             end = start + 1;
             while (end < to && (sorted[end] ^ sorted[start]) >>> rowBits == 0) {
                 end++;
@@ -74,7 +85,7 @@ final class RowSorter {
     }
 
     /** Returns whichever array ends up holding the sorted part. */
-    private long[] sortPacked(int from, int to, int rowBits, int keyBits) {
+    private long[] sortPacked(long[] other, int from, int to, int rowBits, int keyBits) {
         if (to - from < MIN_RADIX_ROWS) {
             insertionSort(from, to, rowBits);
             return packed;
@@ -82,7 +93,7 @@ final class RowSorter {
         int maxRadixBits = Math.min(MAX_RADIX_BITS, Packing.bitsOf(to - from));
         int radixBits = Math.ceilDiv(keyBits, Math.ceilDiv(keyBits, maxRadixBits));
         long[] source = packed;
-        long[] target = spare;
+        long[] target = other;
         for (int shift = rowBits; shift < rowBits + keyBits; shift += radixBits) {
             scatter(source, target, from, to, shift, (1 << radixBits) - 1);
             long[] filled = target;

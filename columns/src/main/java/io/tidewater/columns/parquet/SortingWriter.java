@@ -175,15 +175,14 @@ final class SortingWriter implements AutoCloseable {
         }
         BitSet removed = removal == null ? new BitSet() : removedRows(loader, removal);
         long[] days = daysOf(load(loader, timeColumn), removed);
-        int[] order = space.order;
-        space.sorter.regroup(space.values, order);
+        space.sorter.regroup(space.values, space.order);
         List<Group> groups = new ArrayList<>();
         for (int from = 0; from < rows; ) {
-            long day = days[order[from]];
+            long day = days[from];
             int to = from + 1;
             for (int beyond = rows; to < beyond; ) {
                 int middle = (to + beyond) >>> 1;
-                if (days[order[middle]] == day) {
+                if (days[middle] == day) {
                     to = middle + 1;
                 } else {
                     beyond = middle;

@@ -27,7 +27,7 @@ public final class TableFiles implements ParquetFiles {
     private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Floors.NONE);
     private static final long RECENT_MILLIS = 600_000;
     private static final int MAX_SLICE_ROWS = 1 << 21;
-    private static final int MAX_IDLE_SPACES = 4;
+    
 
     /**
      * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
@@ -38,8 +38,13 @@ public final class TableFiles implements ParquetFiles {
     private final Supplier<Path> newPath;
     private final Slice.Limit limit;
 
-    /** The last one used comes first, so that the collector can take those that only a peak needed. */
-    private final Deque<SoftReference<SortingWriter.Workspace>> spaces = new LinkedBlockingDeque<>(MAX_IDLE_SPACES);
+    /**
+     * The last one used comes first. They are most of a busy node's live heap, and a merge's is twice as large as a seal's.
+     * If both drew on one pool, all would grow to that size.
+     */
+    private final Deque<SoftReference<SortingWriter.Workspace>> sealSpaces = new LinkedBlockingDeque<>(2);
+
+    private final Deque<SoftReference<SortingWriter.Workspace>> mergeSpaces = new LinkedBlockingDeque<>(1);
 
     public TableFiles(Supplier<Path> newPath, long sliceBytes) {
         this.newPath = newPath;
@@ -62,7 +67,7 @@ public final class TableFiles implements ParquetFiles {
                 .values()
                 .forEach(some -> slices.addAll(Slice.ofBatches(some, stored, limit)));
         try {
-            return write(table, fields, ONE_FILE, slices).getFirst();
+            return write(table, fields, ONE_FILE, slices, sealSpaces).getFirst();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
@@ -82,7 +87,7 @@ public final class TableFiles implements ParquetFiles {
             // Older rows first, so that each key's rows stay close to the order of their times.
             groups.sort((left, right) -> timesOf(left, table).compareLower(timesOf(right, table)));
             int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
-            return write(table, fields, how, Slice.ofPages(groups, sortFieldId, decoder, limit));
+            return write(table, fields, how, Slice.ofPages(groups, sortFieldId, decoder, limit), mergeSpaces);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot merge files of table %s: %s".formatted(table.name(), e), e);
         } finally {
@@ -123,7 +128,7 @@ public final class TableFiles implements ParquetFiles {
         return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
     }
 
-    private List<Written> write(TableDefinition table, BitSet fields, Merge how, List<Slice> slices)
+    private List<Written> write(TableDefinition table, BitSet fields, Merge how, List<Slice> slices, Deque<SoftReference<SortingWriter.Workspace>> spaces)
             throws IOException {
         SoftReference<SortingWriter.Workspace> idle = spaces.pollFirst();
         SortingWriter.Workspace kept = idle == null ? null : idle.get();
