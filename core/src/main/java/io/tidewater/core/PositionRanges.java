@@ -124,7 +124,11 @@ public final class PositionRanges {
      * @throws IllegalStateException if the two overlap, which would count a row twice
      */
     public PositionRanges plus(PositionRanges other) {
-        Builder sum = new Builder(size() + other.size());
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
+        // Mostly the ones go on where the others end, and the sum has no more ranges than either.
+        Builder sum = new Builder(Math.max(size(), other.size()));
         int mine = 0;
         int theirs = 0;
         while (mine < size() || theirs < other.size()) {
@@ -137,7 +141,7 @@ public final class PositionRanges {
                 theirs++;
             }
         }
-        return sum.build();
+        return sum.finish();
     }
 
     public PositionRanges minus(PositionRanges other) {
@@ -160,7 +164,7 @@ public final class PositionRanges {
             }
             rest.add(partition, after, through(range));
         }
-        return rest.build();
+        return rest.finish();
     }
 
     public PositionRanges intersect(PositionRanges other) {
@@ -236,6 +240,11 @@ public final class PositionRanges {
 
         public PositionRanges build() {
             return new PositionRanges(Arrays.copyOf(triples, length));
+        }
+
+        /** For a builder that is not used again. */
+        private PositionRanges finish() {
+            return length == triples.length ? new PositionRanges(triples) : build();
         }
     }
 }

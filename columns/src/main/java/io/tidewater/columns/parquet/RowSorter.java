@@ -33,7 +33,7 @@ final class RowSorter {
     void regroup(Values keys, int[] order) {
         if (packed.length < keys.size) {
             packed = new long[order.length];
-            }
+        }
         sort(keys, order, 0, keys.size, 0);
     }
 

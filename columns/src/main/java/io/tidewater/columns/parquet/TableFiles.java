@@ -27,7 +27,6 @@ public final class TableFiles implements ParquetFiles {
     private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Floors.NONE);
     private static final long RECENT_MILLIS = 600_000;
     private static final int MAX_SLICE_ROWS = 1 << 21;
-    
 
     /**
      * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
@@ -128,7 +127,12 @@ public final class TableFiles implements ParquetFiles {
         return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
     }
 
-    private List<Written> write(TableDefinition table, BitSet fields, Merge how, List<Slice> slices, Deque<SoftReference<SortingWriter.Workspace>> spaces)
+    private List<Written> write(
+            TableDefinition table,
+            BitSet fields,
+            Merge how,
+            List<Slice> slices,
+            Deque<SoftReference<SortingWriter.Workspace>> spaces)
             throws IOException {
         SoftReference<SortingWriter.Workspace> idle = spaces.pollFirst();
         SortingWriter.Workspace kept = idle == null ? null : idle.get();

@@ -92,7 +92,9 @@ public final class Trimmer {
             searchedSegment = segment;
             foundWantedRows = replicas.stream().anyMatch(replica -> {
                 long[] positions = wanted.get(replica.id().tableId());
-                return positions != null && replica.hasRowsThrough(segment, positions[replica.id().partition()]);
+                return positions != null
+                        && replica.hasRowsThrough(
+                                segment, positions[replica.id().partition()]);
             });
         }
         return foundWantedRows;

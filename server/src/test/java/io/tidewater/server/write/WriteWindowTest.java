@@ -1,10 +1,10 @@
 package io.tidewater.server.write;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,7 +71,8 @@ class WriteWindowTest {
         for (int millis = 0; millis < 60_000; millis++, now += MILLISECOND) {
             if (now >= syncEndNanos) {
                 syncEndNanos = Math.max(now, nextEndNanos);
-                nextEndNanos = syncEndNanos + (millis < 5_000 ? 2 : (long) Math.exp(random.nextGaussian(3, 0.9))) * MILLISECOND;
+                nextEndNanos = syncEndNanos
+                        + (millis < 5_000 ? 2 : (long) Math.exp(random.nextGaussian(3, 0.9))) * MILLISECOND;
             }
             finishWrites();
             for (waiting++; waiting > 0 && window.hasRoom(); waiting--) {

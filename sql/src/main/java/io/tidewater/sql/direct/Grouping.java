@@ -55,11 +55,12 @@ public final class Grouping {
     /** Words that are equal where the values are. A long value stands as the first span that holds it. */
     private static Values numbered(Values key) {
         Values numbers = new Values(true);
-        numbers.grow(key.size);
+        numbers.size = key.size;
         numbers.hasNulls = key.hasNulls;
-        System.arraycopy(key.nulls, 0, numbers.nulls, 0, key.size);
-        System.arraycopy(key.words, 0, numbers.words, 0, key.size);
+        numbers.nulls = key.nulls;
+        numbers.words = key.words;
         if (Values.isBinary(key.type)) {
+            numbers.words = new long[key.size];
             Map<ByteBuffer, Long> firstSpans = new HashMap<>();
             for (int row = 0; row < key.size; row++) {
                 long span = key.words[row];
