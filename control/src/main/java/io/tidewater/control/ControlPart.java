@@ -36,7 +36,7 @@ public final class ControlPart implements AutoCloseable {
             ControlSettings.VOTERS,
             ControlSettings.FAILURE_TIMEOUT,
             ControlSettings.REPLACE_AFTER,
-            ControlSettings.STEADY_AFTER,
+            ControlSettings.STEADY_AFTER, ControlSettings.LOG_NODES,
             ControlSettings.SNAPSHOT_EVERY);
 
     public static final String DECLARE_GONE_RISK =
@@ -146,6 +146,11 @@ public final class ControlPart implements AutoCloseable {
     /** Says whether this node cannot do a leader's work. While most others can, they take its leaderships and committing. */
     public void reportImpaired(boolean impaired) {
         link.reportImpaired(impaired);
+    }
+
+    /** Says whether this node has long been short of CPU or room. When many are, more nodes get partitions. */
+    public void reportPressed(boolean pressed) {
+        link.reportPressed(pressed);
     }
 
     public Description describe() {

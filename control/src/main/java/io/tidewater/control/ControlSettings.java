@@ -1,5 +1,6 @@
 package io.tidewater.control;
 
+import io.tidewater.control.plan.Planner;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.core.wire.Network;
 import io.tidewater.spi.node.Setting;
@@ -28,10 +29,21 @@ final class ControlSettings {
             "3s",
             "How long a node must have been up before leaderships and replicas move to it. The time doubles, up to 16 times"
                     + " this, for a node that keeps failing.");
+    static final Setting<Integer> LOG_NODES = Setting.count(
+            "cluster.log_nodes",
+            64,
+            "How many nodes of a larger cluster hold partitions at first. The others serve queries, and are taken in when"
+                    + " these are short of CPU or disk. Only voters read it.");
+
     static final Setting<Integer> SNAPSHOT_EVERY = Setting.count(
             "cluster.snapshot_every", 1_000, "How many entries a voter adds to its Raft log between snapshots.");
 
     private ControlSettings() {}
+
+    /** With one beyond the replicas, any of them can be drained. */
+    static int logNodes(Settings settings) {
+        return Math.max(Planner.REPLICAS + 1, settings.get(LOG_NODES));
+    }
 
     static Timing timing(Settings settings) {
         return new Timing(settings.get(FAILURE_TIMEOUT), settings.get(REPLACE_AFTER), settings.get(STEADY_AFTER));

@@ -104,6 +104,11 @@ public final class LogPart implements AutoCloseable {
         return hot;
     }
 
+    /** The share of the tightest budget that is in use. */
+    public double fill() {
+        return node.load().fill();
+    }
+
     public boolean isDiskFullOrHung() {
         return disk.isFullOrHung();
     }

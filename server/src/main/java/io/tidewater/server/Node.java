@@ -1,5 +1,6 @@
 package io.tidewater.server;
 
+import io.tidewater.server.observe.Pressure;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Dispatcher;
@@ -173,6 +174,11 @@ public final class Node implements AutoCloseable {
                 timer,
                 Impairment.PERIOD_MILLIS,
                 new Impairment(store::isKnownDown, log::isDiskFullOrHung, control::reportImpaired));
+        background.repeat(
+                "Watching the CPU and the backlog",
+                timer,
+                Pressure.PERIOD_MILLIS,
+                new Pressure(own.cores(), Pressure::workMillis, log::fill, control::reportPressed));
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);
         Tables tables = new Tables(interposer.clusterForTables(cluster));

@@ -35,6 +35,9 @@ public final class Controller {
 
     private static final long BALANCE_MILLIS = 1_000;
 
+    /** After partitions have moved, the nodes' reports take this long to show what it did for them. */
+    private static final long RELIEF_MILLIS = 15_000;
+
     /** None of these may call back into the controller before returning. */
     public interface Effects {
         /** Replicates a change. It is followed by {@link Controller#committed}, or by the end of this leadership. */
@@ -53,6 +56,7 @@ public final class Controller {
             Change change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
 
     private final Effects effects;
+ private final int logNodes;
     private final Roster roster;
     private final Admissions admissions;
     private final Requests requests;
@@ -74,19 +78,22 @@ public final class Controller {
     private long tickedAtMillis = Contact.NEVER;
     private long plannedAtMillis = Contact.NEVER;
     private long balancedAtMillis;
+ private long movedAtMillis;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
 
     /** With {@code inDoubt}, it does nothing until it has adopted the store's record. */
     public Controller(
-            ControlState state, List<String> voters, Timing timing, boolean inDoubt, Effects effects, long nowMillis) {
+            ControlState state, List<String> voters, Timing timing, int logNodes, boolean inDoubt, Effects effects, long nowMillis) {
         this.state = state;
         this.effects = effects;
+ this.logNodes = logNodes;
         this.nowMillis = nowMillis;
         startedAtMillis = nowMillis;
         balancedAtMillis = nowMillis;
-        roster = new Roster(state, timing, effects, nowMillis);
+ movedAtMillis = nowMillis;
+ roster = new Roster(state, timing, effects, nowMillis);
         admissions = new Admissions(voters);
         requests = new Requests(voters, roster);
         leases = new Leases(state, roster, nowMillis);
@@ -266,7 +273,7 @@ public final class Controller {
 
     private void plan() {
         Draft draft = new Draft(state);
-        Planner planner = new Planner(draft, roster);
+        Planner planner = new Planner(draft, roster, logNodes);
         boolean awaited = false;
         boolean adopting = false;
         if (adoption != null && canPlace(adoption.record())) {
@@ -310,11 +317,19 @@ public final class Controller {
                             partition, nodeId, table.get(partition).replicas()));
         });
         unresolved = planner.failOver();
+        // A node enters the ring in the change that shows it as up, or others would take it for one that is left to queries.
+        boolean growing = nowMillis - movedAtMillis >= RELIEF_MILLIS && roster.areManyPressed(draft.ring());
+        planner.maintainRing(growing);
+        if (!draft.ring().equals(state.ring())) {
+            unbalanced = true;
+            movedAtMillis = nowMillis;
+        }
         if (nowMillis - balancedAtMillis >= BALANCE_MILLIS) {
             balancedAtMillis = nowMillis;
-            planner.maintainRing();
-            unbalanced = (unbalanced || !draft.ring().equals(state.ring())) && planner.balance();
-            if (!unbalanced) {
+            unbalanced = unbalanced && planner.balance();
+            if (unbalanced) {
+                movedAtMillis = nowMillis;
+            } else {
                 planner.balanceLoad(roster.loads());
             }
         }

@@ -1,5 +1,6 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.plan.Planner;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.ControlState;
@@ -22,7 +23,7 @@ public final class Rehearsal implements Controller.Effects {
 
     public static void play(ControlState state, List<String> voters, Timing timing) {
         Rehearsal effects = new Rehearsal();
-        Controller controller = new Controller(state, voters, timing, false, effects, 0);
+        Controller controller = new Controller(state, voters, timing, Planner.REPLICAS, false, effects, 0);
         for (int round = 0; round < ROUNDS; round++) {
             controller.advanceTo(round * 100L);
             List<Member> waiting = List.copyOf(effects.synced);
@@ -40,7 +41,7 @@ public final class Rehearsal implements Controller.Effects {
                             false,
                             true,
                             false,
-                            false,
+                            false, false,
                             List.of(),
                             List.of(),
                             List.of(),

@@ -268,6 +268,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         tell(current -> current.setImpaired(impaired));
     }
 
+    public void reportPressed(boolean pressed) {
+        synchronized (link) {
+            link.setPressed(pressed);
+        }
+    }
+
     /** The controller refuses definitions that a node of this size could not hold. */
     public void reportMemory(long memoryBytes) {
         synchronized (link) {

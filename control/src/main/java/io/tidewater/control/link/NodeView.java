@@ -36,6 +36,7 @@ public final class NodeView {
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
+ private boolean pressed;
     private @Nullable Load unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
@@ -128,7 +129,11 @@ public final class NodeView {
         return changed;
     }
 
-    public void setLoad(Load load) {
+    public void setPressed(boolean value) {
+ pressed = value;
+}
+
+ public void setLoad(Load load) {
         unreportedLoad = load;
     }
 
@@ -161,7 +166,7 @@ public final class NodeView {
                 applying,
                 caughtUp,
                 leaving,
-                impaired,
+                impaired, pressed,
                 List.copyOf(suspectedAtMillis.keySet()),
                 group(started),
                 group(exhausted),

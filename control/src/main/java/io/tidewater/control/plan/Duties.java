@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 
 /**
  * Which of its roles a member is used in. A large cluster leaves its voters to the controller, so that no overload
- * delays an election, and the loss of the controller's leader moves no partition and no mirror.
+ * delays an election, and the loss of the controller's leader moves no partition and no mirror. Where most nodes are
+ * outside the ring, those inside are left to their logs.
  */
 public final class Duties {
     /** With this many others in a role, three voters add little to it. */
@@ -22,12 +23,14 @@ public final class Duties {
     /** So far below that, that a failure seldom changes who is used. */
     private static final int MIN_RUNNING_OTHERS = 16;
 
-    private Duties() {}
+    private static final Set<Member.Role> WORK = Set.of(Member.Role.INGEST, Member.Role.QUERY);
+
+ private Duties() {}
 
     /** The state for a node's other parts, in which members have only the roles that they are used in. */
     @SuppressWarnings("ReferenceEquality")
     public static ClusterState show(ControlState state, ControlState last, ClusterState lastShown) {
-        Map<String, Member> members = state.members() == last.members() ? lastShown.members() : used(state);
+        Map<String, Member> members = state.members() == last.members() && state.ring() == last.ring() ? lastShown.members() : used(state);
         return new ClusterState(state.version(), state.incarnation(), members, state.tables());
     }
 
@@ -59,8 +62,20 @@ public final class Duties {
     private static Map<String, Member> used(ControlState state) {
         Collection<Member> all = state.members().values();
         Map<String, Member> used = new TreeMap<>(state.members());
-        for (Member.Role role : Set.of(Member.Role.INGEST, Member.Role.QUERY)) {
+        for (Member.Role role : WORK) {
             used.replaceAll((_, member) -> isSpared(member, role, all) ? without(member, role) : member);
+        }
+        Set<String> ring = Set.copyOf(state.ring());
+        long outside = used.values().stream()
+                .filter(member -> member.state() == Member.State.UP
+                        && member.roles().containsAll(WORK)
+                        && !ring.contains(member.id()))
+                .count();
+        // The first condition sets the size, and the second is far enough below it that failures seldom cross it.
+        if (!ring.isEmpty() && all.size() >= 2 * ring.size() && 4 * outside >= ring.size()) {
+            used.replaceAll((nodeId, member) -> member.roles().containsAll(WORK)
+                    ? without(member, ring.contains(nodeId) ? Member.Role.QUERY : Member.Role.INGEST)
+                    : member);
         }
         return Collections.unmodifiableMap(used);
     }

@@ -20,53 +20,28 @@ public final class Planner {
 
     private final Draft draft;
     private final Nodes nodes;
+ private final Crew crew;
 
-    public Planner(Draft draft, Health health) {
+    /** {@code logNodes} is how many the ring has at least, if the cluster has them. */
+    public Planner(Draft draft, Health health, int logNodes) {
         this.draft = draft;
         this.nodes = new Nodes(draft, health);
+        this.crew = new Crew(draft, nodes, logNodes);
     }
 
     /** Makes the ring if there is none, which needs three ingest nodes. It returns whether there is one now. */
     public boolean ensureRing() {
-        return ensureRing(nodes::isStaying);
+        return crew.ensure(nodes::isStaying);
     }
 
-    /** Makes the ring if there is none, of all ingest nodes whatever their health. */
+    /** Makes the ring if there is none, of ingest nodes whatever their health. */
     public void ensureRingOfAll() {
-        ensureRing(nodeId -> draft.member(nodeId).roles().contains(Member.Role.INGEST));
+        crew.ensure(nodeId -> draft.member(nodeId).roles().contains(Member.Role.INGEST));
     }
 
-    private boolean ensureRing(Predicate<String> eligible) {
-        if (draft.ring().isEmpty()) {
-            List<String> ready = draft.members().keySet().stream()
-                    .filter(eligible)
-                    .filter(nodeId -> !isSpared(nodeId))
-                    .toList();
-            if (ready.size() >= REPLICAS) {
-                draft.setRing(Ring.arrange(ready, nodes));
-            }
-        }
-        return !draft.ring().isEmpty();
-    }
-
-    /** Adds new ingest nodes to the ring, and takes out those that are lost or draining while three others remain. */
-    public void maintainRing() {
-        if (draft.ring().isEmpty()) {
-            return;
-        }
-        List<String> ring = new ArrayList<>(draft.ring());
-        Set<String> present = new HashSet<>(ring);
-        for (String nodeId : draft.members().keySet()) {
-            if (!present.contains(nodeId) && nodes.isStaying(nodeId) && !isSpared(nodeId)) {
-                Ring.insert(ring, nodeId, nodes);
-            }
-        }
-        for (String nodeId : draft.ring()) {
-            if (ring.size() > REPLICAS && shouldHoldNothing(nodeId)) {
-                ring.remove(nodeId);
-            }
-        }
-        draft.setRing(ring);
+    /** Adds the ingest nodes that the ring has places for, and takes out those that are lost or draining while three others remain. */
+    public void maintainRing(boolean growing) {
+        crew.maintain(growing);
     }
 
     /** Deals a new table's partitions around the ring. What does not divide evenly goes to those who lead least. */
@@ -113,20 +88,8 @@ public final class Planner {
         }
     }
 
-    private boolean shouldHoldNothing(String nodeId) {
-        return nodes.isGone(nodeId)
-                || nodes.health().isLost(nodeId)
-                || draft.ledger().draining().contains(nodeId)
-                || isSpared(nodeId)
-                || !draft.member(nodeId).roles().contains(Member.Role.INGEST);
-    }
-
-    private boolean isSpared(String nodeId) {
-        return Duties.isSpared(
-                draft.member(nodeId), Member.Role.INGEST, draft.members().values());
-    }
-
     private Optional<String> chooseCommitter() {
+ Set<String> ring = Set.copyOf(draft.ring());
         Map<String, Integer> duties = new HashMap<>();
         draft.tables().values().forEach(table -> duties.merge(table.committer(), 1, Integer::sum));
         return draft.members().values().stream()
@@ -135,7 +98,7 @@ public final class Planner {
                         || member.roles().contains(Member.Role.QUERY))
                 .min(Comparator.<Member, Integer>comparing(member -> duties.getOrDefault(member.id(), 0))
                         .thenComparing(member -> member.roles().contains(Member.Role.CONTROLLER))
-                        .thenComparing(member -> member.roles().contains(Member.Role.INGEST)))
+                        .thenComparing(member -> ring.contains(member.id())))
                 .map(Member::id);
     }
 }

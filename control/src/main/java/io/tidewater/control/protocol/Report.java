@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaseShort whether its lease is overdue, and should not wait for the next round of renewals
  * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
+ * @param pressed whether it has long been short of CPU, or of room in its log
  * @param suspects its replica peers that are silent
  * @param started epochs whose start records are on a quorum of their new replica sets
  * @param exhausted epochs that it cannot go on with
@@ -27,7 +28,8 @@ public record Report(
         boolean caughtUp,
         boolean leaving,
         boolean impaired,
-        List<String> suspects,
+ boolean pressed,
+ List<String> suspects,
         List<Epochs> started,
         List<Epochs> exhausted,
         @Nullable Load load) {

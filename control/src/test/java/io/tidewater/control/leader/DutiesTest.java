@@ -1,5 +1,8 @@
 package io.tidewater.control.leader;
 
+import static io.tidewater.control.leader.Placements.assertEven;
+import java.util.Collection;
+import java.util.List;
 import static io.tidewater.spi.cluster.Member.Role.CONTROLLER;
 import static io.tidewater.spi.cluster.Member.Role.INGEST;
 import static io.tidewater.spi.cluster.Member.Role.QUERY;
@@ -20,7 +23,7 @@ class DutiesTest {
 
     @Test
     void votersGiveUpTheirOtherWorkOnceTheClusterIsLarge() {
-        Simulation cluster = withTable(30);
+        Simulation cluster = withTable(30, 64);
         assertThat(holders(cluster)).containsAll(VOTERS);
         assertThat(shown(cluster).get("n0").roles()).containsOnly(CONTROLLER, INGEST, QUERY);
 
@@ -37,9 +40,71 @@ class DutiesTest {
         assertThat(holders(cluster)).hasSize(36).doesNotContainAnyElementsOf(VOTERS);
     }
 
-    private static Simulation withTable(int size) {
+    @Test
+    void fewNodesHoldLogsAndTheRestServeQueries() {
+        Simulation cluster = withTable(90, 12);
+
+        assertEven(cluster, 12);
+        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment.replicas()).size() == 3);
+        assertThat(withRole(cluster, INGEST)).isEqualTo(holders(cluster));
+        assertThat(withRole(cluster, QUERY)).hasSize(75).doesNotContainAnyElementsOf(holders(cluster));
+    }
+
+    @Test
+    void aLostNodeIsReplacedFromItsZoneAndALostZoneGetsItsPlacesBack() {
+        Simulation cluster = withTable(90, 12);
+        String lost = cluster.state().ring().getFirst();
+        cluster.kill(lost);
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(holders(cluster)).doesNotContain(lost);
+        assertThat(zonesOf(cluster, holders(cluster))).isEqualTo(Map.of("z0", 4L, "z1", 4L, "z2", 4L));
+
+        IntStream.range(0, 30).forEach(i -> cluster.kill("n" + (3 * i + 1)));
+        cluster.run(Simulation.TIMING.replaceAfterMillis());
+        cluster.settle();
+        assertThat(zonesOf(cluster, holders(cluster))).isEqualTo(Map.of("z0", 4L, "z2", 4L));
+
+        IntStream.range(0, 30).forEach(i -> cluster.start("n" + (3 * i + 1), "z1"));
+        cluster.settle();
+        assertThat(zonesOf(cluster, holders(cluster))).isEqualTo(Map.of("z0", 4L, "z1", 4L, "z2", 4L));
+        assertEven(cluster, 12);
+    }
+
+    @Test
+    void theRingGrowsWhileAQuarterOfItIsPressedAndNotForOneBusyNode() {
+        Simulation cluster = withTable(60, 12);
+        List<String> first = cluster.state().ring();
+        cluster.nodes.get(first.getFirst()).link.setPressed(true);
+        cluster.run(30_000);
+        assertThat(cluster.state().ring()).isEqualTo(first);
+
+        first.subList(0, 3).forEach(id -> cluster.nodes.get(id).link.setPressed(true));
+        cluster.run(60_000);
+        assertEven(cluster, 18);
+
+        while (cluster.state().ring().size() < 57) {
+            cluster.nodes.values().forEach(node -> node.link.setPressed(true));
+            int size = cluster.state().ring().size();
+            cluster.runUntil("it grows", 120_000, () -> cluster.state().ring().size() > size);
+        }
+        cluster.settle();
+        assertEven(cluster, 57);
+        assertThat(withRole(cluster, QUERY)).isEqualTo(holders(cluster));
+    }
+
+    private static Map<String, Long> zonesOf(Simulation cluster, Collection<String> nodeIds) {
+        return nodeIds.stream().collect(Collectors.groupingBy(id -> cluster.nodes.get(id).member.zone(), Collectors.counting()));
+    }
+
+    private static Set<String> withRole(Simulation cluster, Member.Role role) {
+        return shown(cluster).values().stream().filter(member -> member.roles().contains(role)).map(Member::id).collect(Collectors.toSet());
+    }
+
+    private static Simulation withTable(int size, int logNodes) {
         Simulation cluster = new Simulation(
                 size, size, 3, id -> VOTERS.contains(id) ? Set.of(CONTROLLER, INGEST, QUERY) : Set.of(INGEST, QUERY));
+        cluster.setLogNodes(logNodes);
         Placements.createTables(cluster, 300);
         cluster.settle();
         return cluster;

@@ -278,7 +278,7 @@ public final class LeaseSimulation {
     /** Once deposed it commits nothing and reaches only the minority, but does not know it. */
     private final class Leader implements Controller.Effects {
         final Controller controller = new Controller(
-                committed, List.of("n0", "n1", "n2"), Simulation.TIMING, false, this, events.nowMillis());
+                committed, List.of("n0", "n1", "n2"), Simulation.TIMING, 64, false, this, events.nowMillis());
         boolean deposed;
         private Ledger.Pending storing;
 

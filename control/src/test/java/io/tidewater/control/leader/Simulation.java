@@ -160,6 +160,12 @@ final class Simulation {
         controller.elect(afterMillis);
     }
 
+    void setLogNodes(int count) {
+        controller.logNodes = count;
+        elect(0);
+        run(1_000);
+    }
+
     ControlState state() {
         return controller.state();
     }
