@@ -36,7 +36,8 @@ public final class ControlPart implements AutoCloseable {
             ControlSettings.VOTERS,
             ControlSettings.FAILURE_TIMEOUT,
             ControlSettings.REPLACE_AFTER,
-            ControlSettings.STEADY_AFTER, ControlSettings.LOG_NODES,
+            ControlSettings.STEADY_AFTER,
+            ControlSettings.LOG_NODES,
             ControlSettings.SNAPSHOT_EVERY);
 
     public static final String DECLARE_GONE_RISK =

@@ -1,7 +1,7 @@
 package io.tidewater.control;
 
-import io.tidewater.control.plan.Planner;
 import io.tidewater.control.leader.Timing;
+import io.tidewater.control.plan.Planner;
 import io.tidewater.core.wire.Network;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.node.Settings;

@@ -96,7 +96,14 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         syncs = metrics.counter(
                 "controller_syncs_total", "Heartbeats and news that it sent as the controller's leader");
         syncBytes = metrics.counter("controller_sync_bytes_total", "Bytes of news in those");
-        controller = new Controller(state, voters, timing, ControlSettings.logNodes(around.context().settings()), inDoubt, this, nowMillis());
+        controller = new Controller(
+                state,
+                voters,
+                timing,
+                ControlSettings.logNodes(around.context().settings()),
+                inDoubt,
+                this,
+                nowMillis());
         around.acquaintances().downSinceMillis().forEach(controller::noteDownSince);
         LeaderWatch.Loss predecessor = term.predecessor();
         if (predecessor != null) {

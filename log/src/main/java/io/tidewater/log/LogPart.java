@@ -86,6 +86,7 @@ public final class LogPart implements AutoCloseable {
         IncarnationFile incarnation = new IncarnationFile(folder);
         cluster.subscribe(state -> thread.execute(() -> {
             incarnation.record(state.incarnation());
+            thread.setClusterSize(state.members().size());
             node.onState(state);
         }));
         return part;

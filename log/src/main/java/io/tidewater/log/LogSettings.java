@@ -32,7 +32,7 @@ final class LogSettings {
             "log.linger_micros",
             4_000,
             "While thousands of small writes arrive each second, the log gathers them for up to this long before it writes and "
-                    + "sends, which saves CPU. 0 turns that off.");
+                    + "sends, which saves CPU. Beyond 24 nodes, it gathers those of 32 or more producers for twice as long. 0 turns that off.");
     static final Setting<Integer> MIN_LINGER_MICROS = Setting.count(
             "log.min_linger_micros",
             0,

@@ -3,7 +3,6 @@ package io.tidewater.log;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.protocol.Timing;
-import java.util.BitSet;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -13,6 +12,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,22 +38,11 @@ final class LogThread implements Executor {
     /** What a task counts for beyond the bytes that it carries. */
     private static final int TASK_BYTES = 256;
 
-    /**
-     * Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. A sender counts once in a round:
-     * one who has many writes in flight waits for them before it sends more, so lingering would only cap its rate.
-     */
-    private static final int FEW_WRITES_PER_TICK = 40;
-
-    private static final int MANY_WRITES_PER_TICK = 200;
-
-    private static final int SENDER_BITS = 2_048;
-
     /** {@code reject} runs instead of {@code work}, on any thread, if the log has stopped. */
     private record Task(Runnable work, Runnable reject, long bytes, int senderHash) {}
 
     private final EventExecutor loop;
-    private final long minLingerNanos;
-    private final long maxLingerNanos;
+
     private final Queue<Task> events = new ConcurrentLinkedQueue<>();
     private final Queue<Task> writes = new ConcurrentLinkedQueue<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -71,10 +60,10 @@ final class LogThread implements Executor {
     private volatile long lingerNanos;
 
     // Owned by the event loop.
-    private final BitSet senders = new BitSet(SENDER_BITS);
+    private final Linger linger;
     private long tickAtNanos = System.nanoTime();
     private long roundNanos = tickAtNanos;
-    private int writesThisTick;
+
     private boolean syncWanted;
     private long syncWantedNanos;
     private @Nullable Future<?> alarm;
@@ -82,8 +71,12 @@ final class LogThread implements Executor {
 
     LogThread(EventExecutor loop, long minLingerMicros, long maxLingerMicros) {
         this.loop = loop;
-        this.minLingerNanos = Math.min(TICK_NANOS, TimeUnit.MICROSECONDS.toNanos(minLingerMicros));
-        this.maxLingerNanos = TimeUnit.MICROSECONDS.toNanos(maxLingerMicros);
+        this.linger = new Linger(minLingerMicros, maxLingerMicros, tickAtNanos);
+    }
+
+    /** For the log's thread. */
+    void setClusterSize(int nodes) {
+        linger.setClusterSize(nodes);
     }
 
     /** The replay has a thread of its own, so that peers' messages are dropped meanwhile and do not pile up. */
@@ -204,23 +197,21 @@ final class LogThread implements Executor {
     }
 
     private void work(LogNode node, long now) {
-        runSome(events);
+        runSome(events, _ -> {});
         // A peer's round sets off this node's if that is nearly due, so nodes fall into step and share their fsyncs.
         if (urgentWrite || now - roundNanos >= lingerNanos * 2 / 3) {
             urgentWrite = false;
             roundNanos = now;
             long waitingBytes = queuedBytes.get();
-            senders.clear();
-            runSome(writes);
-            writesThisTick += senders.cardinality();
+            runSome(writes, linger::noteWrite);
+            linger.endRound();
             if (waitingBytes > TURN_BYTES && !writes.isEmpty()) {
                 urgentWrite = true;
             }
         }
         if (now - tickAtNanos >= 0) {
             tickAtNanos = now + TICK_NANOS;
-            lingerNanos = lingerNanos(writesThisTick);
-            writesThisTick = 0;
+            lingerNanos = linger.tick(now);
             node.tick();
         }
         node.finishTurn(now - syncByNanos(now) < 0);
@@ -245,17 +236,10 @@ final class LogThread implements Executor {
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;
     }
 
-    private long lingerNanos(int writesPerTick) {
-        int above = Math.clamp(writesPerTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
-        return Math.max(
-                minLingerNanos,
-                Math.min(TICK_NANOS, maxLingerNanos) * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK));
-    }
-
-    private void runSome(Queue<Task> queue) {
+    private void runSome(Queue<Task> queue, IntConsumer senders) {
         long bytes = 0;
         for (Task task; bytes < TURN_BYTES && (task = queue.poll()) != null; ) {
-            senders.set(task.senderHash() & (SENDER_BITS - 1));
+            senders.accept(task.senderHash());
             bytes += task.bytes();
             try {
                 task.work().run();

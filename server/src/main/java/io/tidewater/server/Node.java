@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import io.tidewater.server.observe.Pressure;
 import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Dispatcher;
@@ -32,6 +31,7 @@ import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
 import io.tidewater.server.observe.NodeReports;
+import io.tidewater.server.observe.Pressure;
 import io.tidewater.server.postgres.PostgresServer;
 import io.tidewater.server.service.Services;
 import io.tidewater.server.service.Workers;

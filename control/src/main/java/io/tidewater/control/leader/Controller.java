@@ -56,7 +56,7 @@ public final class Controller {
             Change change, byte[] bytes, boolean adopting, List<CompletableFuture<ControlState>> waiters) {}
 
     private final Effects effects;
- private final int logNodes;
+    private final int logNodes;
     private final Roster roster;
     private final Admissions admissions;
     private final Requests requests;
@@ -78,22 +78,28 @@ public final class Controller {
     private long tickedAtMillis = Contact.NEVER;
     private long plannedAtMillis = Contact.NEVER;
     private long balancedAtMillis;
- private long movedAtMillis;
+    private long movedAtMillis;
     private boolean planWanted;
     private boolean unresolved;
     private boolean unbalanced = true;
 
     /** With {@code inDoubt}, it does nothing until it has adopted the store's record. */
     public Controller(
-            ControlState state, List<String> voters, Timing timing, int logNodes, boolean inDoubt, Effects effects, long nowMillis) {
+            ControlState state,
+            List<String> voters,
+            Timing timing,
+            int logNodes,
+            boolean inDoubt,
+            Effects effects,
+            long nowMillis) {
         this.state = state;
         this.effects = effects;
- this.logNodes = logNodes;
+        this.logNodes = logNodes;
         this.nowMillis = nowMillis;
         startedAtMillis = nowMillis;
         balancedAtMillis = nowMillis;
- movedAtMillis = nowMillis;
- roster = new Roster(state, timing, effects, nowMillis);
+        movedAtMillis = nowMillis;
+        roster = new Roster(state, timing, effects, nowMillis);
         admissions = new Admissions(voters);
         requests = new Requests(voters, roster);
         leases = new Leases(state, roster, nowMillis);
@@ -317,7 +323,8 @@ public final class Controller {
                             partition, nodeId, table.get(partition).replicas()));
         });
         unresolved = planner.failOver();
-        // A node enters the ring in the change that shows it as up, or others would take it for one that is left to queries.
+        // A node enters the ring in the change that shows it as up, or others would take it for one that is left to
+        // queries.
         boolean growing = nowMillis - movedAtMillis >= RELIEF_MILLIS && roster.areManyPressed(draft.ring());
         planner.maintainRing(growing);
         if (!draft.ring().equals(state.ring())) {

@@ -244,7 +244,9 @@ final class Roster implements Health {
     /** Whether a quarter of these nodes are short of CPU or room. Fewer would be a skew, which more nodes do not mend. */
     boolean areManyPressed(List<String> nodeIds) {
         long pressed = nodeIds.stream()
-                .filter(nodeId -> matches(nodeId, contact -> contact.report() != null && contact.report().pressed()))
+                .filter(nodeId -> matches(
+                        nodeId,
+                        contact -> contact.report() != null && contact.report().pressed()))
                 .count();
         return pressed > 0 && 4 * pressed >= nodeIds.size();
     }

@@ -36,7 +36,7 @@ public final class NodeView {
     private boolean caughtUp;
     private boolean leaving;
     private boolean impaired;
- private boolean pressed;
+    private boolean pressed;
     private @Nullable Load unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
@@ -130,10 +130,10 @@ public final class NodeView {
     }
 
     public void setPressed(boolean value) {
- pressed = value;
-}
+        pressed = value;
+    }
 
- public void setLoad(Load load) {
+    public void setLoad(Load load) {
         unreportedLoad = load;
     }
 
@@ -166,7 +166,8 @@ public final class NodeView {
                 applying,
                 caughtUp,
                 leaving,
-                impaired, pressed,
+                impaired,
+                pressed,
                 List.copyOf(suspectedAtMillis.keySet()),
                 group(started),
                 group(exhausted),

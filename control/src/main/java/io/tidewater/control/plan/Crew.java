@@ -62,7 +62,8 @@ final class Crew {
     /** The places of each zone. The fullest sets them, so the ring needs no other memory of how far it has grown. */
     private long quota() {
         List<Member> able = draft.members().values().stream()
-                .filter(member -> member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.INGEST))
                 .toList();
         if (able.size() <= leastSize) {
             return leastSize;

@@ -25,12 +25,13 @@ public final class Duties {
 
     private static final Set<Member.Role> WORK = Set.of(Member.Role.INGEST, Member.Role.QUERY);
 
- private Duties() {}
+    private Duties() {}
 
     /** The state for a node's other parts, in which members have only the roles that they are used in. */
     @SuppressWarnings("ReferenceEquality")
     public static ClusterState show(ControlState state, ControlState last, ClusterState lastShown) {
-        Map<String, Member> members = state.members() == last.members() && state.ring() == last.ring() ? lastShown.members() : used(state);
+        Map<String, Member> members =
+                state.members() == last.members() && state.ring() == last.ring() ? lastShown.members() : used(state);
         return new ClusterState(state.version(), state.incarnation(), members, state.tables());
     }
 

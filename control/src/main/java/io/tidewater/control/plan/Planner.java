@@ -3,15 +3,12 @@ package io.tidewater.control.plan;
 import io.tidewater.control.state.Draft;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.table.TableDefinition;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Changes a draft toward where things should be. Each step looks only at the present, so any leader can take it up. */
@@ -20,7 +17,7 @@ public final class Planner {
 
     private final Draft draft;
     private final Nodes nodes;
- private final Crew crew;
+    private final Crew crew;
 
     /** {@code logNodes} is how many the ring has at least, if the cluster has them. */
     public Planner(Draft draft, Health health, int logNodes) {
@@ -89,7 +86,7 @@ public final class Planner {
     }
 
     private Optional<String> chooseCommitter() {
- Set<String> ring = Set.copyOf(draft.ring());
+        Set<String> ring = Set.copyOf(draft.ring());
         Map<String, Integer> duties = new HashMap<>();
         draft.tables().values().forEach(table -> duties.merge(table.committer(), 1, Integer::sum));
         return draft.members().values().stream()

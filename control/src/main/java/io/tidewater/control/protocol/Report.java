@@ -28,8 +28,8 @@ public record Report(
         boolean caughtUp,
         boolean leaving,
         boolean impaired,
- boolean pressed,
- List<String> suspects,
+        boolean pressed,
+        List<String> suspects,
         List<Epochs> started,
         List<Epochs> exhausted,
         @Nullable Load load) {

@@ -1,8 +1,6 @@
 package io.tidewater.control.leader;
 
 import static io.tidewater.control.leader.Placements.assertEven;
-import java.util.Collection;
-import java.util.List;
 import static io.tidewater.spi.cluster.Member.Role.CONTROLLER;
 import static io.tidewater.spi.cluster.Member.Role.INGEST;
 import static io.tidewater.spi.cluster.Member.Role.QUERY;
@@ -12,6 +10,8 @@ import io.tidewater.control.plan.Duties;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -45,7 +45,8 @@ class DutiesTest {
         Simulation cluster = withTable(90, 12);
 
         assertEven(cluster, 12);
-        assertThat(cluster.assignments()).allMatch(assignment -> zonesOf(cluster, assignment.replicas()).size() == 3);
+        assertThat(cluster.assignments())
+                .allMatch(assignment -> zonesOf(cluster, assignment.replicas()).size() == 3);
         assertThat(withRole(cluster, INGEST)).isEqualTo(holders(cluster));
         assertThat(withRole(cluster, QUERY)).hasSize(75).doesNotContainAnyElementsOf(holders(cluster));
     }
@@ -94,11 +95,16 @@ class DutiesTest {
     }
 
     private static Map<String, Long> zonesOf(Simulation cluster, Collection<String> nodeIds) {
-        return nodeIds.stream().collect(Collectors.groupingBy(id -> cluster.nodes.get(id).member.zone(), Collectors.counting()));
+        return nodeIds.stream()
+                .collect(
+                        Collectors.groupingBy(id -> cluster.nodes.get(id).member.zone(), Collectors.counting()));
     }
 
     private static Set<String> withRole(Simulation cluster, Member.Role role) {
-        return shown(cluster).values().stream().filter(member -> member.roles().contains(role)).map(Member::id).collect(Collectors.toSet());
+        return shown(cluster).values().stream()
+                .filter(member -> member.roles().contains(role))
+                .map(Member::id)
+                .collect(Collectors.toSet());
     }
 
     private static Simulation withTable(int size, int logNodes) {

@@ -47,9 +47,8 @@ public final class SimulatedController {
     private long busyNanos;
     private Controller controller;
 
- /** It counts from the next election. */
- int logNodes = Integer.MAX_VALUE;
-
+    /** It counts from the next election. */
+    int logNodes = Integer.MAX_VALUE;
 
     public SimulatedController(RandomGenerator random, Timing timing, Surroundings world) {
         this.random = random;
@@ -86,7 +85,8 @@ public final class SimulatedController {
         world.after(afterMillis, () -> {
             depose();
             Effects effects = new Effects();
-            controller = new Controller(state, List.of("n0", "n1", "n2"), timing, logNodes, false, effects, world.nowMillis());
+            controller = new Controller(
+                    state, List.of("n0", "n1", "n2"), timing, logNodes, false, effects, world.nowMillis());
             effects.owner = controller;
         });
     }

@@ -1,0 +1,71 @@
+package io.tidewater.log;
+
+import io.tidewater.log.protocol.Timing;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How long clients' writes gather for a round. A sender counts once in a round: one who has many writes in flight waits
+ * for them before it sends more, so lingering would only cap its rate. It reads no clock, and the log's thread owns it.
+ */
+final class Linger {
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Timing.TICK_MILLIS);
+
+    /** Lingering starts at 2,000 writes a second, and reaches its full length at 10,000. */
+    private static final int FEW_WRITES_PER_TICK = 40;
+
+    private static final int MANY_WRITES_PER_TICK = 200;
+
+    /**
+     * Beyond this many nodes, each gets too few writes for that, and all pay a round for nearly every write. So a crowd of
+     * senders lingers whatever its rate, and twice as long, which is little beside the time of a read there.
+     */
+    private static final int SMALL_CLUSTER_NODES = 24;
+
+    private static final int CROWD_SENDERS = 32;
+    private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final int SENDER_BITS = 2_048;
+
+    private final long minNanos;
+    private final long maxNanos;
+    private final BitSet inRound = new BitSet(SENDER_BITS);
+    private final BitSet recent = new BitSet(SENDER_BITS);
+
+    private int writesThisTick;
+    private boolean largeCluster;
+    private boolean crowded;
+    private long countedNanos;
+
+    Linger(long minMicros, long maxMicros, long nowNanos) {
+        minNanos = TimeUnit.MICROSECONDS.toNanos(minMicros);
+        maxNanos = Math.min(TICK_NANOS, TimeUnit.MICROSECONDS.toNanos(maxMicros));
+        countedNanos = nowNanos;
+    }
+
+    void setClusterSize(int nodes) {
+        largeCluster = nodes > SMALL_CLUSTER_NODES;
+    }
+
+    void noteWrite(int senderHash) {
+        inRound.set(senderHash & (SENDER_BITS - 1));
+    }
+
+    void endRound() {
+        writesThisTick += inRound.cardinality();
+        recent.or(inRound);
+        inRound.clear();
+    }
+
+    /** Returns the nanoseconds to linger until the next tick. */
+    long tick(long nowNanos) {
+        if (nowNanos - countedNanos >= CROWD_NANOS) {
+            countedNanos = nowNanos;
+            crowded = largeCluster && recent.cardinality() >= CROWD_SENDERS;
+            recent.clear();
+        }
+        int above = Math.clamp(writesThisTick, FEW_WRITES_PER_TICK, MANY_WRITES_PER_TICK) - FEW_WRITES_PER_TICK;
+        writesThisTick = 0;
+        long nanos = crowded ? 2 * maxNanos : maxNanos * above / (MANY_WRITES_PER_TICK - FEW_WRITES_PER_TICK);
+        return Math.min(TICK_NANOS, Math.max(minNanos, nanos));
+    }
+}
