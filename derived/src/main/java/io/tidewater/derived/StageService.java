@@ -1,5 +1,6 @@
 package io.tidewater.derived;
 
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
@@ -52,6 +53,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
     private final Workers workers;
     private final Keeper.Shared shared;
     private final PieceReader reader;
+    private final PieceRoute route;
     private final Sweeper sweeper;
     private final Task sweeping;
     private final Task trimming;
@@ -81,6 +83,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                         () -> slabs.trim() ? 0 : Task.SLEEP)
                 .atMostEvery(TRIM_MILLIS);
         this.reader = new PieceReader(parts, this::find);
+ this.route = new PieceRoute(parts, this::find, shared.saved());
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping =
@@ -110,6 +113,8 @@ public final class StageService implements DerivedStages, AutoCloseable {
     public PieceReader reader() {
         return reader;
     }
+
+ public PieceRoute route() { return route; }
 
     @Override
     public @Nullable Progress progress(long tableId, long stageId) {

@@ -1,5 +1,6 @@
 package io.tidewater.query;
 
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.StageService;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
@@ -45,14 +46,16 @@ final class DerivedPart implements AutoCloseable {
     }
 
     Views views() {
-        return new ViewReads(stages.reader(), raw);
+        return new ViewReads(stages.reader(), stages.route(), raw);
     }
 
     Searches searches() {
-        return new IndexReads(engine, stages.reader(), raw);
+        return new IndexReads(engine, stages.reader(), stages.route(), raw);
     }
 
-    DerivedStages stages() {
+    PieceRoute route() { return stages.route(); }
+
+ DerivedStages stages() {
         return stages;
     }
 

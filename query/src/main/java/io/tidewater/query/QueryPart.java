@@ -1,5 +1,9 @@
 package io.tidewater.query;
 
+import io.tidewater.sql.run.TripReads;
+import io.tidewater.scan.coordinator.ScanRoute;
+import io.tidewater.scan.trip.TripServer;
+import io.tidewater.scan.trip.Trips;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.Sources;
@@ -41,8 +45,12 @@ public final class QueryPart implements AutoCloseable {
     private final DerivedPart derived;
     private final Coordinator coordinator;
     private final MirroredReads mirrored;
+ private final ShortReads shortReads;
+ private final List<TripServer<?, ?>> tripServers;
 
-    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator, MirroredReads mirrored) {
+    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator, MirroredReads mirrored, TripReads byTrips, List<TripServer<?, ?>> tripServers) {
+ this.shortReads = mirrored.orElse(byTrips);
+ this.tripServers = tripServers;
         this.mirrored = mirrored;
         this.scans = scans;
         this.derived = derived;
@@ -69,14 +77,17 @@ public final class QueryPart implements AutoCloseable {
         ViewCompiler views = new ViewCompiler(engine);
         DerivedPart derived =
                 DerivedPart.start(new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), views);
-        Scans remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
+        RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
-        return new QueryPart(
+        ScanRoute scanRoute = new ScanRoute(node.nodeId(), cluster, catalog, remembering, worker);
+ return new QueryPart(
                 scans,
                 derived,
                 coordinator,
-                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine));
+                new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine),
+ new TripReads(node.metrics(), coordinator, readers, scanRoute, new Trips(node, cluster)),
+ List.of(new TripServer<>(node, cluster, logs, scanRoute), new TripServer<>(node, cluster, logs, derived.route())));
     }
 
     public SqlService sql() {
@@ -84,7 +95,7 @@ public final class QueryPart implements AutoCloseable {
     }
 
     public ShortReads shortReads() {
-        return mirrored;
+        return shortReads;
     }
 
     public DerivedStages derivedStages() {
@@ -94,6 +105,7 @@ public final class QueryPart implements AutoCloseable {
     @Override
     public void close() {
         mirrored.close();
+ tripServers.forEach(TripServer::close);
         coordinator.close();
         derived.close();
         scans.close();

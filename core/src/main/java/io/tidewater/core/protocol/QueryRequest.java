@@ -1,5 +1,6 @@
 package io.tidewater.core.protocol;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -49,6 +50,12 @@ public record QueryRequest(
             Level level,
             int timeoutMillis) {
         this(sql, params, after, at, staleOk, level, timeoutMillis, List.of(), null);
+    }
+
+    /** The same with what is left of its time, for a request that began at this reading of the monotonic clock. */
+    public QueryRequest begunAt(long nanos) {
+        long leftMillis = timeoutMillis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+        return new QueryRequest(sql, params, after, at, staleOk, level, (int) Math.max(0, leftMillis), since, follow);
     }
 
     public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {

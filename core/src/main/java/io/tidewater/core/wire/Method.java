@@ -20,6 +20,8 @@ public record Method<Q, R>(int id, String name, Lane lane, Codec<Q> request, Cod
         PING("log"),
         /** Short reads. Mirrors work on this thread too. */
         READS("reads"),
+        /** Short reads that have no mirror. */
+        TRIPS("trips"),
         /** The controller's heartbeats and Raft, whose silence starts failovers. */
         CONTROLLER("heartbeats");
 

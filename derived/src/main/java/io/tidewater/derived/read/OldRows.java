@@ -25,17 +25,12 @@ public record OldRows(Column time, PositionRanges ranges, List<ColumnFilter> fil
      */
     public static @Nullable OldRows of(
             TableDefinition table, Cut cut, List<ColumnFilter> filters, PositionRanges uncovered, long bucketMicros) {
-        Column time = table.timeColumn().orElse(null);
-        if (time == null || cut.floors().isEmpty()) {
+        if (!mayBeWanted(table, cut, filters, bucketMicros)) {
             return null;
         }
+        Column time = table.timeColumn().orElseThrow();
         long endMicros = cut.floors().highest() + bucketMicros;
         long end = RowFilter.floorOf(time.type(), endMicros);
-        if (filters.stream()
-                .anyMatch(filter ->
-                        filter.fieldId() == time.fieldId() && filter.lower() instanceof Long lower && lower >= end)) {
-            return null;
-        }
         PositionRanges ranges = cut.floors()
                 .keepingBefore(endMicros, PositionRanges.upTo(cut.positions()).minus(uncovered));
         ColumnFilter before = new ColumnFilter(time.fieldId(), null, end - 1, List.of());
@@ -45,6 +40,18 @@ public record OldRows(Column time, PositionRanges ranges, List<ColumnFilter> fil
                         time,
                         ranges,
                         Stream.concat(filters.stream(), Stream.of(before)).toList());
+    }
+
+    /** False if the read can have none at any positions. */
+    public static boolean mayBeWanted(TableDefinition table, Cut cut, List<ColumnFilter> filters, long bucketMicros) {
+        Column time = table.timeColumn().orElse(null);
+        if (time == null || cut.floors().isEmpty()) {
+            return false;
+        }
+        long end = RowFilter.floorOf(time.type(), cut.floors().highest() + bucketMicros);
+        return filters.stream()
+                .noneMatch(filter ->
+                        filter.fieldId() == time.fieldId() && filter.lower() instanceof Long lower && lower >= end);
     }
 
     /** SQL that is true where a column's time lies before the cut's highest floor. */

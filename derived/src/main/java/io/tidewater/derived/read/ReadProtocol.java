@@ -72,7 +72,7 @@ final class ReadProtocol {
     /** Newer than any manifest: the node reads what it can, however old the plan. */
     static final long FINAL_PLAN = Long.MAX_VALUE;
 
-    private static final Codec<List<Manifest.Entry>> ENTRIES = Codecs.listOf(Codecs.of(
+    static final Codec<List<Manifest.Entry>> ENTRIES = Codecs.listOf(Codecs.of(
             (entry, out) -> {
                 Codecs.TEXT.encode(entry.key(), out);
                 Codecs.TEXT.encode(entry.writer(), out.writeLong(entry.sizeBytes()));

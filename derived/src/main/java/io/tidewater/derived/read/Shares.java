@@ -118,11 +118,17 @@ final class Shares {
                 .toList();
     }
 
-    private List<List<Manifest.Entry>> divide(List<Manifest.Entry> pieces) {
+    /** How many shares one node's pieces make. */
+    static int countFor(Selection selection, List<Manifest.Entry> pieces) {
+        if (selection.search() == null) {
+            return 1;
+        }
         long bytes = pieces.stream().mapToLong(Manifest.Entry::sizeBytes).sum();
-        int count = selection.search() == null
-                ? 1
-                : Math.clamp(bytes / SEARCH_SHARE_BYTES, 1, Math.min(MAX_SHARES_OF_NODE, pieces.size()));
+        return Math.clamp(bytes / SEARCH_SHARE_BYTES, 1, Math.min(MAX_SHARES_OF_NODE, pieces.size()));
+    }
+
+    private List<List<Manifest.Entry>> divide(List<Manifest.Entry> pieces) {
+        int count = countFor(selection, pieces);
         return IntStream.range(0, count)
                 .mapToObj(share -> IntStream.iterate(share, at -> at < pieces.size(), at -> at + count)
                         .mapToObj(pieces::get)

@@ -1,5 +1,8 @@
 package io.tidewater.derived.search;
 
+import io.tidewater.scan.trip.Errand;
+import java.util.Objects;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
@@ -34,27 +37,43 @@ public final class IndexReads implements Searches {
 
     private final Engine engine;
     private final PieceReader pieces;
-    private final RawRows raw;
+    private final PieceRoute route;
+ private final RawRows raw;
 
-    public IndexReads(Engine engine, PieceReader pieces, RawRows raw) {
+    public IndexReads(Engine engine, PieceReader pieces, PieceRoute route, RawRows raw) {
+ this.route = route;
         this.engine = engine;
         this.pieces = pieces;
         this.raw = raw;
     }
 
     @Override
-    public BatchStream matches(Read read, Deadline deadline) {
+    public @Nullable Errand<?, ?> errand(Read read) {
+        Selection selection = selectionOf(read);
+        boolean needsEngine = read.summary() != null
+                && Objects.requireNonNull(selection.search()).rollup() == null;
+        return needsEngine || OldRows.mayBeWanted(read.table(), read.cut(), read.filters(), 0)
+                ? null
+                : route.errand(IndexKind.storageId(read.index()), read.cut(), selection);
+    }
+
+    private static Selection selectionOf(Read read) {
         // A malformed search is refused here, before any node could take it for a failure of its own.
         SearchParser.parse(read.query(), read.index().stemming());
-        ScanRequest.Fragment summary = read.summary();
-        Rollup rollup = summary == null ? null : summary.rollup();
+        Rollup rollup = read.summary() == null ? null : read.summary().rollup();
         boolean canFilter = new RowFilter(read.columns(), read.filters(), List.of(), _ -> {}).usesEveryFilter();
         Selection.Sought sought =
                 new Selection.Sought(read.query(), canFilter ? rollup : null, canFilter ? read.ranking() : null);
         Expiry expiry = Expiry.of(
                 read.table().timeColumn().orElse(null), read.cut().floors().highest());
-        Selection selection = new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
+        return new Selection(read.columns(), read.filters(), List.of(), expiry, sought);
+    }
 
+    @Override
+    public BatchStream matches(Read read, Deadline deadline) {
+        Selection selection = selectionOf(read);
+        Selection.Sought sought = Objects.requireNonNull(selection.search());
+        ScanRequest.Fragment summary = read.summary();
         List<ResultColumn> hitColumns = Results.columnsOf(read.columns());
         PositionRanges only = read.only();
         if (only != null) {

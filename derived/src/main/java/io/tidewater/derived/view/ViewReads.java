@@ -1,5 +1,7 @@
 package io.tidewater.derived.view;
 
+import io.tidewater.scan.trip.Errand;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -27,9 +29,11 @@ public final class ViewReads implements Views {
     private static final long MAX_ROWS_WITHOUT_TURN = 1_000_000;
 
     private final PieceReader pieces;
-    private final RawRows raw;
+    private final PieceRoute route;
+ private final RawRows raw;
 
-    public ViewReads(PieceReader pieces, RawRows raw) {
+    public ViewReads(PieceReader pieces, PieceRoute route, RawRows raw) {
+ this.route = route;
         this.pieces = pieces;
         this.raw = raw;
     }
@@ -58,17 +62,35 @@ public final class ViewReads implements Views {
                         .add(() -> fromRows.open(ranges))
                         .add(() -> bucketsBeforeFloor(read, layout, key, ranges, deadline))
                 : fromRows;
+        return pieces.read(new PieceReader.Request(storageId, cut, selectionOf(read, layout), columns, rest), deadline);
+    }
+
+    @Override
+    public @Nullable Errand<?, ?> errand(Read read) {
+        long storageId = ViewKind.storageId(read.table(), read.view());
+        if (!(pieces.kindOf(read.table().id(), storageId) instanceof ViewKind kind)) {
+            return null;
+        }
+        ViewLayout.TimeKey key = kind.layout().timeKey();
+        // Without a key of time, pieces are of no use under any floor.
+        boolean needsRows = key == null
+                ? OldRows.mayBeWanted(read.table(), read.cut(), List.of(), 0)
+                : OldRows.mayBeWanted(read.table(), read.cut(), read.rowFilters(), key.widthMicros());
+        return needsRows ? null : route.errand(storageId, read.cut(), selectionOf(read, kind.layout()));
+    }
+
+    private static Selection selectionOf(Read read, ViewLayout layout) {
+        ViewLayout.TimeKey key = layout.timeKey();
         Expiry expiry =
-                Expiry.of(key == null ? null : key.column(), cut.floors().highest());
+                Expiry.of(key == null ? null : key.column(), read.cut().floors().highest());
         Rollup totals = read.totals() == null ? null : layout.asStored(read.totals());
-        Selection selection = new Selection(
+        return new Selection(
                 totals == null ? layout.shown() : totals.columnsRead(),
                 read.keyFilters(),
                 read.rowFilters(),
                 expiry,
                 null,
                 totals);
-        return pieces.read(new PieceReader.Request(storageId, cut, selection, columns, rest), deadline);
     }
 
     private @Nullable BatchStream fromRows(Read read, PositionRanges ranges, Deadline deadline) {

@@ -1,5 +1,6 @@
 package io.tidewater.lake.catalog;
 
+import java.util.ArrayList;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.lake.format.FileEntry;
@@ -74,6 +75,24 @@ public final class PinnedVersion implements TableVersion {
                             () -> files(List.of(ref), pruner, deadline).toList());
                 }))
                 .flatMap(List::stream);
+    }
+
+    @Override
+    public @Nullable List<DataFile> filesAtHand(List<ColumnFilter> filters, int maxCount) {
+        FilePruner pruner = new FilePruner(root().table(), filters, 0);
+        List<DataFile> files = new ArrayList<>();
+        for (ManifestRef ref : root().manifests()) {
+            List<FileEntry> entries = pruner.mayMatch(ref) ? known.inMemory(ref) : List.of();
+            if (entries == null || files.size() > maxCount) {
+                return null;
+            }
+            for (FileEntry entry : entries) {
+                if (pruner.mayMatch(entry)) {
+                    files.add(entry.file());
+                }
+            }
+        }
+        return files.size() > maxCount ? null : files;
     }
 
     private Stream<DataFile> files(List<ManifestRef> refs, FilePruner pruner, Deadline deadline) {

@@ -53,13 +53,35 @@ public final class RepeatedRollups implements Scans {
         RollupQuestion question =
                 RollupQuestion.of(Job.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
-        Answer earlier = answers.getIfPresent(question.shape());
-        if (earlier == null || !question.isServedBy(earlier) || !earlier.isPartOf(all)) {
+        Answer earlier = earlier(question);
+        if (earlier == null ||  !earlier.isPartOf(all)) {
             return new Remembered(question, all, List.of(), scans.scan(request, deadline));
         }
         ScanRequest rest = new ScanRequest(
                 cut, all.minus(earlier.ranges()), request.columns(), request.filters(), request.fragment());
         return new Remembered(question, all, question.rowsFrom(earlier), scans.scan(rest, deadline));
+    }
+
+    @Nullable
+    Answer earlier(RollupQuestion question) {
+        Answer earlier = answers.getIfPresent(question.shape());
+        return earlier != null && question.isServedBy(earlier) ? earlier : null;
+    }
+
+    /** Keeps the partial rows of all rows up to a cut if they are few, and returns them, merged if it can. */
+    List<ColumnBatch> remember(RollupQuestion question, PositionRanges ranges, List<ColumnBatch> partials) {
+        List<ColumnBatch> merged =
+                rowsIn(partials) <= MAX_PARTIAL_ROWS ? question.shape().rollup().merge(partials) : null;
+        if (merged != null && rowsIn(merged) <= MAX_GROUPS) {
+            answers.put(question.shape(), new Answer(question.lower(), ranges, merged));
+        } else {
+            answers.invalidate(question.shape());
+        }
+        return merged == null ? partials : merged;
+    }
+
+    private static long rowsIn(List<ColumnBatch> batches) {
+        return batches.stream().mapToLong(ColumnBatch::rowCount).sum();
     }
 
     /** Gives the known rows and then the scan's, and keeps their merge if the scan ends well. */
@@ -81,24 +103,14 @@ public final class RepeatedRollups implements Scans {
         @Override
         public @Nullable ColumnBatch next() {
             ColumnBatch batch = known.hasNext() ? known.next() : rest.next();
-            givenRows += batch == null ? 0 : batch.rowCount();
             if (batch == null) {
-                remember();
+                remember(question, ranges, given);
             } else if (givenRows <= MAX_PARTIAL_ROWS) {
+                // One batch too many is kept, which shows that they are too many.
                 given.add(batch);
+                givenRows += batch.rowCount();
             }
             return batch;
-        }
-
-        private void remember() {
-            List<ColumnBatch> merged =
-                    givenRows <= MAX_PARTIAL_ROWS ? question.shape().rollup().merge(given) : null;
-            if (merged != null
-                    && merged.stream().mapToInt(ColumnBatch::rowCount).sum() <= MAX_GROUPS) {
-                answers.put(question.shape(), new Answer(question.lower(), ranges, merged));
-            } else {
-                answers.invalidate(question.shape());
-            }
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.tidewater.scan.engine;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -23,6 +24,13 @@ public final class QueryErrors {
 
     static TidewaterException stopping() {
         return of(ErrorCode.UNAVAILABLE, "This node is stopping");
+    }
+
+    /** Callers who were refused together are told to come back at different times. */
+    public static TidewaterException overloaded(String message) {
+        return Problem.of(ErrorCode.OVERLOADED, message)
+                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
+                .toException();
     }
 
     public static TidewaterException timedOut() {

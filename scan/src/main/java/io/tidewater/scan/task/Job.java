@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param filtered the columns that the filters name
  * @param key the table's key, if a filter names values of it
  * @param picksRows whether rows are picked in Java. Otherwise DuckDB reads the batches and files itself
- * @param sql null to send the rows themselves
+ * @param sql null to send the rows themselves, or their rollup or top
+ * @param rollup the same as the SQL, and likewise {@code top}
  */
 public record Job(
         long tableId,
@@ -36,15 +37,15 @@ public record Job(
         @Nullable Column key,
         boolean picksRows,
         @Nullable Removal removal,
-        @Nullable Sql sql) {
+        @Nullable Sql sql,
+ @Nullable Rollup rollup,
+ @Nullable Top top) {
     /** A fragment as it travels. */
     public record Sql(
             String text,
             String inputName,
             ColumnBatch parameters,
-            Map<String, Input.Batches> broadcast,
-            @Nullable Rollup rollup,
-            @Nullable Top top) {
+            Map<String, Input.Batches> broadcast) {
         public static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -52,9 +53,7 @@ public record Job(
                     fragment.statement().sql(),
                     fragment.inputName(),
                     Parameters.toRow(fragment.statement().parameters()),
-                    broadcast,
-                    fragment.rollup(),
-                    fragment.top());
+                    broadcast);
         }
 
         public Statement over(Input rows) {
@@ -65,6 +64,17 @@ public record Job(
     }
 
     public static Job of(TableDefinition table, ScanRequest request) {
+        return of(table, request, request.fragment() == null ? null : Sql.of(request.fragment()));
+    }
+
+    /** One that never needs DuckDB, or null if its fragment may. */
+    public static @Nullable Job inJava(TableDefinition table, ScanRequest request) {
+        Job job = of(table, request, null);
+        return request.fragment() == null || job.rollup(_ -> {}) != null || job.top(_ -> {}) != null ? job : null;
+    }
+
+    private static Job of(TableDefinition table, ScanRequest request, @Nullable Sql sql) {
+        ScanRequest.Fragment fragment = request.fragment();
         // Field IDs never change, so an earlier version serves if this node has not yet heard of the cut's.
         Schema schema = table.schema(
                 Math.min(request.cut().schemaVersion(), table.schemas().size()));
@@ -85,27 +95,55 @@ public record Job(
                 filtered,
                 request.filters(),
                 key,
-                key != null || fewOfRanges || request.fragment() == null,
-                Removal.of(table.timeColumn().orElse(null), request.cut().floors()),
-                request.fragment() == null ? null : Sql.of(request.fragment()));
+                key != null || fewOfRanges || sql == null,
+                removalFor(table, request),
+                sql,
+                fragment == null ? null : fragment.rollup(),
+                fragment == null ? null : fragment.top());
+    }
+
+    /** Floors below a filter on time remove nothing that it wants. Without them, kept rollups outlast each rise of the floor. */
+    private static @Nullable Removal removalFor(TableDefinition table, ScanRequest request) {
+        Removal removal = Removal.of(table.timeColumn().orElse(null), request.cut().floors());
+        for (ColumnFilter filter : request.filters()) {
+            if (removal != null
+                    && isFilteredExactly(request)
+                    && filter.fieldId() == removal.time().fieldId()
+                    && filter.lower() instanceof Long lower
+                    && lower >= removal.floors().highest()) {
+                return null;
+            }
+        }
+        return removal;
+    }
+
+    /** Any other fragment may be given rows that fail the filters, and need not leave them out. */
+    private static boolean isFilteredExactly(ScanRequest request) {
+        return request.fragment() == null
+                || request.fragment().rollup() != null
+                || request.fragment().top() != null;
+    }
+
+    public Job with(List<ColumnFilter> others) {
+        return new Job(tableId, columns, filtered, others, key, picksRows, removal, sql, rollup, top);
     }
 
     /** A filter that gives the fragment's result by itself, or null if none can. */
     public @Nullable RowFilter rollup(Consumer<ColumnBatch> batches) {
-        if (sql == null || sql.rollup() == null) {
+        if (rollup == null) {
             return null;
         }
         RowFilter filter = filter(batches);
-        return filter.rollUp(sql.rollup()) ? filter : null;
+        return filter.rollUp(rollup) ? filter : null;
     }
 
     /** A filter whose rows can stand for the fragment's first rows, or null. */
     public @Nullable RowFilter top(Consumer<ColumnBatch> batches) {
-        if (sql == null || sql.top() == null) {
+        if (top == null) {
             return null;
         }
         RowFilter filter = filter(batches);
-        return filter.keepTop(sql.top()) ? filter : null;
+        return filter.keepTop(top) ? filter : null;
     }
 
     public RowFilter filter(Consumer<ColumnBatch> batches) {

@@ -92,7 +92,7 @@ public final class ScanProtocol {
         }
     }
 
-    private static final Codec<List<StoredFile>> FILES = Codecs.listOf(Codecs.of(
+    public static final Codec<List<StoredFile>> FILES = Codecs.listOf(Codecs.of(
             (file, out) -> {
                 Codecs.TEXT.encode(file.key(), out);
                 out.writeLong(file.sizeBytes()).writeLong(file.rowCount());

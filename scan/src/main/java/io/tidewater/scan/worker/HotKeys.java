@@ -69,7 +69,7 @@ final class HotKeys {
                 return false;
             }
             idleSweeps = 0;
-            PositionRanges fresh = wanted.minus(indexed).minus(forgotten);
+            PositionRanges fresh = indexed.encloses(wanted) ? PositionRanges.EMPTY : wanted.minus(indexed).minus(forgotten);
             if (fresh.isEmpty()) {
                 return false;
             }
@@ -84,7 +84,11 @@ final class HotKeys {
         }
 
         synchronized PositionRanges candidates(Column key, RowFilter filter, PositionRanges wanted) {
-            return idleSweeps > MAX_IDLE_SWEEPS ? wanted : wanted.minus(indexed.minus(index.find(key, filter)));
+            if (idleSweeps > MAX_IDLE_SWEEPS) {
+                return wanted;
+            }
+            PositionRanges found = index.find(key, filter);
+            return indexed.encloses(wanted) ? found.intersect(wanted) : wanted.minus(indexed.minus(found));
         }
 
         /** Rows that the budget has no room for stay unindexed, so every lookup reads them. */

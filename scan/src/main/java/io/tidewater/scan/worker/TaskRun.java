@@ -102,8 +102,7 @@ final class TaskRun {
                 : tools.rollups()
                         .useFor(
                                 job,
-                                Objects.requireNonNull(
-                                        Objects.requireNonNull(job.sql()).rollup()),
+                                Objects.requireNonNull(job.rollup()),
                                 exchange::add);
     }
 
@@ -200,6 +199,7 @@ final class TaskRun {
             fetching = true;
             if (picksRows) {
                 exchange.sendFetching();
+ exchange.check();
             }
         }
     }

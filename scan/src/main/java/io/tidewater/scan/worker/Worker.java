@@ -1,5 +1,11 @@
 package io.tidewater.scan.worker;
 
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.task.Job;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tidewater.core.PositionRanges;
+import java.util.concurrent.CompletionException;
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -100,6 +106,26 @@ public final class Worker implements AutoCloseable {
             return CompletableFuture.completedFuture(Empty.VALUE);
         });
         node.peers().onDisconnect(this::abandon);
+    }
+
+    /** Runs a task on the caller's thread. It gives null if that takes more than a page, or rows that this node lacks. */
+    public @Nullable List<ColumnBatch> readAtOnce(
+            Job job, PositionRanges hot, List<ScanProtocol.StoredFile> files, Deadline deadline) {
+        tasks.increment();
+        Exchange exchange = new Exchange("", deadline);
+        CompletableFuture<Page> first = exchange.ask();
+        first.thenAccept(page -> {
+            if (page.end() == null) {
+                exchange.fail(QueryErrors.cancelled());
+            }
+        });
+        try {
+            new TaskRun(tools, new Task(new ScanProtocol.TaskId(0), job, hot, files, null, 0), exchange).run();
+        } catch (CompletionException e) {
+            throw TidewaterException.from(e);
+        }
+        Page page = first.resultNow();
+        return page.end() != null && page.end().covered().equals(hot) ? page.batches() : null;
     }
 
     /** Stops the tasks of a coordinator that has gone. */

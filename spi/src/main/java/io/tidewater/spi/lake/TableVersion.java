@@ -25,6 +25,11 @@ public interface TableVersion extends AutoCloseable {
      */
     Stream<DataFile> files(List<ColumnFilter> filters, long @Nullable [] after, Deadline deadline);
 
+    /** The same from memory alone, or null if that lacks a manifest or the files are too many. */
+    default @Nullable List<DataFile> filesAtHand(List<ColumnFilter> filters, int maxCount) {
+        return null;
+    }
+
     @Override
     void close();
 }

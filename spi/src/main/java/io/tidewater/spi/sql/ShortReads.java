@@ -12,4 +12,15 @@ public interface ShortReads {
      * blocks, and what follows must be short. The caller has checked {@link Access#requireValid}.
      */
     CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access);
+
+    /** Tries another way for what this one declines, in the time that is left. */
+    default ShortReads orElse(ShortReads other) {
+        return (request, access) -> {
+            long beganNanos = System.nanoTime();
+            return answer(request, access)
+                    .thenCompose(page -> page.isPresent()
+                            ? CompletableFuture.completedFuture(page)
+                            : other.answer(request.begunAt(beganNanos), access));
+        };
+    }
 }

@@ -36,6 +36,21 @@ public final class DirectStream implements BatchStream {
         this.inEngine = inEngine;
     }
 
+    /** The result of rows that are all at hand, in at most one batch. Null if they are too many, or need DuckDB after all. */
+    public static @Nullable List<ColumnBatch> finish(Steps steps, List<ColumnType> types, List<ColumnBatch> batches) {
+        long rows = 0;
+        long bytes = 0;
+        for (ColumnBatch batch : batches) {
+            rows += batch.rowCount();
+            bytes += batch.sizeBytes();
+        }
+        Frame result = rows > MAX_ROWS || bytes > MAX_BYTES ? null : steps.apply(Frame.of(types, batches));
+        if (result == null) {
+            return null;
+        }
+        return result.count() == 0 ? List.of() : List.of(result.toBatch());
+    }
+
     @Override
     public List<ResultColumn> columns() {
         return columns;

@@ -1,5 +1,6 @@
 package io.tidewater.sql.extension;
 
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
@@ -48,4 +49,8 @@ public interface Searches {
 
     /** The rows within the cut that match, each once, as the columns in order. */
     BatchStream matches(Read read, Deadline deadline);
+
+    /** The same as a trip's errand, or null if no trip can carry it. The read's cut has no positions yet. */
+    @Nullable
+    Errand<?, ?> errand(Read read);
 }

@@ -1,5 +1,6 @@
 package io.tidewater.sql.extension;
 
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -46,4 +47,8 @@ public interface Views {
 
     /** Partial rows, as {@link ViewPlan#partialColumns} in order, that count each row within the cut exactly once. */
     BatchStream partials(Read read, Deadline deadline);
+
+    /** The same as a trip's errand, or null if no trip can carry it. The read's cut has no positions yet. */
+    @Nullable
+    Errand<?, ?> errand(Read read);
 }

@@ -77,6 +77,14 @@ public final class Planner {
                 : plan(shape, arguments, deadline);
     }
 
+    /** Empty if the plan would hold for these values alone, or is not worth keeping. */
+    public Optional<Plan> planForAnyValues(
+            ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {
+        return statement.isRemembered() && statement.shapingParameters().isEmpty()
+                ? Optional.of(plan(statement, sources, Set.of(), arguments, deadline))
+                : Optional.empty();
+    }
+
     /** A plan that leaves aggregates and limits to the coordinator. Empty if it would hold for these values alone. */
     public Optional<Plan> planPlainly(
             ParsedSelect statement, Map<String, Source> sources, Arguments arguments, Deadline deadline) {

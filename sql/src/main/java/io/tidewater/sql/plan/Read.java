@@ -19,6 +19,9 @@ public sealed interface Read {
 
     List<ResultColumn> columns();
 
+ /** By which its rows are pruned. */
+ List<Condition> conditions();
+
     /** A scan of a table. Without a fragment, it gives the fields of all rows that the conditions do not rule out. */
     record Scan(
             String input,
@@ -115,6 +118,9 @@ public sealed interface Read {
     }
 
     record Internal(String input, Source.Internal table) implements Read {
+ @Override
+ public List<Condition> conditions() { return List.of(); }
+
         @Override
         public List<ResultColumn> columns() {
             return table.columns();

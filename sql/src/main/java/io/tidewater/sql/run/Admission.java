@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
@@ -136,8 +137,6 @@ final class Admission {
 
     private TidewaterException refusal(String message) {
         refusals.increment();
-        return Problem.of(ErrorCode.OVERLOADED, message)
-                .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
-                .toException();
+        return QueryErrors.overloaded(message);
     }
 }

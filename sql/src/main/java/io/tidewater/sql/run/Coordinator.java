@@ -155,7 +155,9 @@ public final class Coordinator implements SqlService, AutoCloseable {
         log.close();
     }
 
-    private Selects selects() {
+    ReadyPlans readyPlans() { return selects.readyPlans(); }
+
+ private Selects selects() {
         return selects;
     }
 

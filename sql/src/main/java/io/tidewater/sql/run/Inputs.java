@@ -47,14 +47,12 @@ final class Inputs {
     /** DuckDB multiplies estimates, which must not overflow. */
     private static final long MAX_ESTIMATED_ROWS = 1L << 32;
 
-    private static final int MAX_FIRST_ROWS = 100_000;
-
     private final Engine engine;
     private final Readers readers;
     private final SystemTables systemTables;
     private final RunningQuery query;
     private final Snapshot snapshot;
-    private final Arguments arguments;
+    private final Requests requests;
     private final Pruning pruning;
     private final Map<String, Input> broadcast = new HashMap<>();
     private final Map<String, MeteredStream> opened = new ConcurrentHashMap<>();
@@ -72,7 +70,7 @@ final class Inputs {
         this.systemTables = systemTables;
         this.query = query;
         this.snapshot = snapshot;
-        this.arguments = arguments;
+        this.requests = new Requests(arguments);
         this.pruning = new Pruning(engine, arguments, query.deadline());
     }
 
@@ -140,13 +138,7 @@ final class Inputs {
     }
 
     Pruning.Result filters(Read read) {
-        return pruning.filters(
-                switch (read) {
-                    case Read.Scan scan -> scan.conditions();
-                    case Read.Search search -> search.conditions();
-                    case Read.View view -> view.conditions();
-                    case Read.Internal _ -> List.of();
-                });
+        return pruning.filters(read.conditions());
     }
 
     /** Filters that pass just the rows that meet the conditions, if there are such. */
@@ -206,102 +198,28 @@ final class Inputs {
     }
 
     private Scans.Result scan(Read.Scan scan, Pruning.Result pruned) {
-        ScanRequest.Fragment fragment = null;
-        if (scan.fragment() != null) {
-            Map<String, Input> joined = new HashMap<>();
-            broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
-            fragment = new ScanRequest.Fragment(
-                    Read.Fragment.ROWS,
-                    new Statement(scan.fragment().sql(), arguments.values(), joined),
-                    pruned.exact() ? scan.fragment().rollup() : null,
-                    scan.givesRows() || scan.fragment().work() == Read.Work.LIMIT,
-                    pruned.exact() ? topOf(scan, scan.fragment()) : null);
-        }
-        Cut cut = snapshot.cut(scan.table().id());
-        Scans.Result result = readers.scans()
-                .scan(
-                        new ScanRequest(cut, snapshot.only(cut.tableId()), scan.fields(), pruned.filters(), fragment),
-                        query.deadline());
+        Map<String, Input> joined = new HashMap<>();
+        broadcastOf(scan).forEach(small -> joined.put(small.input(), broadcast.get(small.input())));
+        long tableId = scan.table().id();
+        ScanRequest request = requests.scan(scan, pruned, joined, snapshot.cut(tableId), snapshot.only(tableId));
+        Scans.Result result = readers.scans().scan(request, query.deadline());
         result.whenFetching(onFetching);
         return result;
     }
 
-    private @Nullable Top topOf(Read.Scan scan, Read.Fragment fragment) {
-        Read.Ranking written = fragment.ranking();
-        Searches.Ranking ranking = written == null ? null : ranking(written);
-        return written == null || ranking == null
-                ? null
-                : new Top(
-                        written.by(),
-                        written.descending(),
-                        ranking.count(),
-                        scan.fields().subList(0, fragment.columns().size()));
-    }
-
     private BatchStream view(Read.View planned, Pruning.Result pruned) {
-        Source.View view = planned.view();
-        long tableId = view.table().id();
-        Views.Read read = new Views.Read(
-                view.table(),
-                view.definition(),
-                view.plan(),
-                snapshot.cut(tableId),
-                snapshot.only(tableId),
-                pruned.filters(),
-                Pruning.rowFilters(view.plan(), pruned.filters()),
-                planned.totals());
-        Expr count = planned.limit().count();
-        long groups = count == null || !pruned.exact()
-                ? 0
-                : firstRows(count, planned.limit().offset());
+        long tableId = planned.view().table().id();
+        Views.Read read = requests.view(planned, pruned, snapshot.cut(tableId), snapshot.only(tableId));
+        int groups = requests.groupsWanted(planned, pruned);
         return groups > 0
-                ? FirstGroups.open(readers.views(), read, (int) groups, query.deadline())
+                ? FirstGroups.open(readers.views(), read, groups, query.deadline())
                 : readers.views().partials(read, query.deadline());
     }
 
-    /** A search for NULL matches nothing. */
     private BatchStream search(Read.Search search, Pruning.Result pruned) {
-        Read.Fragment fragment = search.fragment();
-        ScanRequest.Fragment summary = fragment == null
-                ? null
-                : new ScanRequest.Fragment(
-                        Read.Fragment.ROWS,
-                        new Statement(fragment.sql(), arguments.values(), Map.of()),
-                        pruned.exact() ? fragment.rollup() : null);
-        Searches.Ranking ranking = search.ranking() != null && pruned.exact() ? ranking(search.ranking()) : null;
-        return Constants.evaluate(search.query(), arguments)
-                .map(text -> new Searches.Read(
-                        search.table(),
-                        search.index(),
-                        text.toString(),
-                        snapshot.cut(search.table().id()),
-                        snapshot.only(search.table().id()),
-                        search.fields(),
-                        pruned.filters(),
-                        summary,
-                        ranking))
+        long tableId = search.table().id();
+        return requests.search(search, pruned, snapshot.cut(tableId), snapshot.only(tableId))
                 .map(read -> readers.searches().matches(read, query.deadline()))
                 .orElseGet(() -> new RowStream(search.columns(), Stream.empty()));
-    }
-
-    private Searches.@Nullable Ranking ranking(Read.Ranking ranking) {
-        long count = firstRows(ranking.count(), ranking.offset());
-        return count == 0
-                ? null
-                : new Searches.Ranking(
-                        (int) count, ranking.by().fieldId(), ranking.descending(), ranking.hasMoreKeys());
-    }
-
-    /** What a LIMIT needs, or 0 if that is many or unknown. */
-    private long firstRows(Expr count, @Nullable Expr offset) {
-        long rows = rowCount(count) + (offset == null ? 0 : rowCount(offset));
-        return rows < MAX_FIRST_ROWS ? rows : 0;
-    }
-
-    private long rowCount(Expr count) {
-        return Constants.evaluate(count, arguments)
-                .flatMap(value -> Constants.asFilterValue(value, ColumnType.BIGINT))
-                .map(value -> Math.clamp((Long) value, 0, MAX_FIRST_ROWS))
-                .orElse(MAX_FIRST_ROWS);
     }
 }

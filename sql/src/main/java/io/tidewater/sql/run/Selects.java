@@ -52,7 +52,8 @@ final class Selects {
     private final SystemTables systemTables;
     private final Planner planner;
     private final SharedPlans sharedPlans = new SharedPlans();
-    private final Admission admission;
+    private final ReadyPlans readyPlans;
+ private final Admission admission;
     private final long smallRows;
 
     Selects(
@@ -69,6 +70,7 @@ final class Selects {
         this.views = views;
         this.systemTables = systemTables;
         this.planner = new Planner(engine);
+ this.readyPlans = new ReadyPlans(cluster);
         this.admission = new Admission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }
@@ -189,7 +191,7 @@ final class Selects {
                         deadline);
             });
             if (shared != null) {
-                return new Planned(parse(shared.sql(), start, deadline), shared.params(), query, true);
+                return planAndKeep(shared.sql(), start, shared.params(), query);
             }
         } catch (TidewaterException e) {
             // The statement as written has the same fault, and its error will point into the user's own text.
@@ -197,7 +199,38 @@ final class Selects {
                 throw e;
             }
         }
-        return plan(parse(query.sql(), start, deadline), query);
+        return planAndKeep(query.sql(), start, query.request().params(), query);
+    }
+
+    ReadyPlans readyPlans() {
+        return readyPlans;
+    }
+
+    /** If the statement suits trips, its next run will not come here. */
+    private Planned planAndKeep(String sql, int start, List<@Nullable Object> params, RunningQuery query) {
+        ParsedSelect written = parse(sql, start, query.deadline());
+        Planned planned = new Planned(written, params, query, true);
+        if (ReadyPlan.suits(planned.plan) && readyPlans.find(sql) == null) {
+            keep(sql, written, planned.arguments, query.deadline());
+        }
+        return planned;
+    }
+
+    private void keep(String sql, ParsedSelect written, Arguments arguments, Deadline deadline) {
+        try {
+            Map<String, Entry> entries = lookUp(written, Access.ALL, deadline);
+            Entry only = entries.size() == 1 ? entries.values().iterator().next() : null;
+            if (only != null && only.kind() != ObjectKind.PLAIN_VIEW) {
+                Map<String, Source> sources =
+                        sources(written, entries, table -> table.schema().version(), deadline);
+                planner.planForAnyValues(written, sources, arguments, deadline)
+                        .filter(ReadyPlan::suits)
+                        .ifPresent(plan ->
+                                readyPlans.add(sql, new ReadyPlan(only.table(), plan, written.parameterCount())));
+            }
+        } catch (TidewaterException _) {
+            // This run has its own plan, under its cut's schema and with its own values.
+        }
     }
 
     /** For a SELECT whose columns are converted before anyone sees them. */

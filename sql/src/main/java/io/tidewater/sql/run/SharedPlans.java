@@ -37,12 +37,8 @@ final class SharedPlans {
      */
     @Nullable
     Literals find(String sql, List<@Nullable Object> params, Deadline deadline, Function<Literals, Plan> planner) {
-        // Too many values must stay an error.
-        if (sql.length() > MAX_CHARS || !(params.isEmpty() || sql.contains("$" + params.size()))) {
-            return null;
-        }
-        Literals shape = Literals.extract(sql, params);
-        if (shape.params().size() == params.size() || sql.equals(firstTexts.get(shape.sql(), _ -> sql))) {
+        Literals shape = literalsOf(sql, params);
+        if (shape == null || sql.equals(firstTexts.get(shape.sql(), _ -> sql))) {
             return null;
         }
         List<Condition> all = conditions.get(shape.sql(), deadline, () -> {
@@ -57,6 +53,16 @@ final class SharedPlans {
         });
         Arguments arguments = new Arguments(shape.params(), shape.params().size(), Instant.now());
         return !all.isEmpty() && Pruning.inJava(arguments).exactFilters(all).isPresent() ? shape : null;
+    }
+
+    /** Null if the statement has no literal that could become a parameter. */
+    static @Nullable Literals literalsOf(String sql, List<@Nullable Object> params) {
+        // Too many values must stay an error.
+        if (sql.length() > MAX_CHARS || !(params.isEmpty() || sql.contains("$" + params.size()))) {
+            return null;
+        }
+        Literals shape = Literals.extract(sql, params);
+        return shape.params().size() == params.size() ? null : shape;
     }
 
     private static List<Condition> conditionsOf(Plan plan) {

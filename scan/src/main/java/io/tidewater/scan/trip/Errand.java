@@ -1,0 +1,16 @@
+package io.tidewater.scan.trip;
+
+import java.util.List;
+import io.tidewater.core.Cut;
+/**
+ * One read that a trip can carry.
+ *
+ * @param open the table, schema version and floors of its cut, whose positions the trip will find
+ * @param keepsApart whether it may share a trip only with reads of the same terms
+ */
+public record Errand<S, P>(Route<S, P> route, Cut open, S shape, Terms terms, boolean keepsApart) {
+    /** Errands for which this is equal may share a trip. */
+    Object company() {
+        return keepsApart ? this : List.of(route, open, shape);
+    }
+}

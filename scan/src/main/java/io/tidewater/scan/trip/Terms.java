@@ -1,0 +1,15 @@
+package io.tidewater.scan.trip;
+
+import java.util.List;
+import io.tidewater.spi.lake.ColumnFilter;
+/**
+ * The values in which reads of one shape differ.
+ *
+ * @param rowFilters for a view, what its filters imply for the table's own rows
+ * @param text for a search, what is sought
+ */
+public record Terms(List<ColumnFilter> filters, List<ColumnFilter> rowFilters, String text) {
+    public Terms(List<ColumnFilter> filters) {
+        this(filters, List.of(), "");
+    }
+}

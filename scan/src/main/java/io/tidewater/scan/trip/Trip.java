@@ -1,0 +1,222 @@
+package io.tidewater.scan.trip;
+
+import java.util.Optional;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.Objects;
+import java.util.function.Consumer;
+import io.tidewater.spi.node.LateNodes;
+import java.util.concurrent.TimeUnit;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.Token;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
+import io.tidewater.core.Deadline;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import java.util.LinkedHashMap;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Cut;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.trip.TripProtocol.Answer;
+import io.tidewater.scan.trip.TripProtocol.Order;
+import io.tidewater.scan.trip.TripProtocol.Stop;
+
+/**
+ * Drives one {@link Itinerary}. It asks each node once and retries nothing: whatever goes wrong is left to the general path.
+ * A node that is only busy is waited for, since asking again would add to its work.
+ */
+final class Trip<S, P> {
+    private static final Logger LOG = LoggerFactory.getLogger(Trip.class);
+
+    /** For all answers together, and within these limits for each. */
+    private static final int ALL_BYTES = 48 << 20;
+
+    private static final int LEAST_ANSWER_BYTES = 256 << 10;
+    private static final int MOST_ANSWER_BYTES = 16 << 20;
+    private static final long MAX_MILLIS = 10_000;
+
+    /** A node is probed after this long, and given up after as long again if it has shown no sign of life. */
+    private static final long PATIENCE_MILLIS = 250;
+
+    /** The same for one that its followers can replace. Among many nodes, some are always this late. */
+    private static final long SHORT_PATIENCE_MILLIS = 15;
+
+    private static final int MAX_STOPS_FOR_SHORT_PATIENCE = 24;
+    private static final int MAX_PROBED = 8;
+
+    private final NodeContext node;
+    private final EventExecutor loop;
+    private final Errand<S, P> first;
+    private final Route.Basis<P> basis;
+    private final long startNanos = System.nanoTime();
+    private final Map<Terms, List<Passenger<S, P>>> passengers = new LinkedHashMap<>();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    private final Itinerary<P> itinerary;
+    private final Deadline deadline;
+
+    /** Guarded by this, like the itinerary. */
+    private boolean decided;
+
+    /** Owned by the loop. */
+    private @Nullable Future<?> alarm;
+
+    /** It owns the basis, and declines the reads for which that will not do. */
+    Trip(NodeContext node, EventExecutor loop, Leaders leaders, Route.Basis<P> basis, List<Passenger<S, P>> reads) {
+        this.node = node;
+        this.loop = loop;
+        this.first = reads.getFirst().errand();
+        this.basis = basis;
+        long millis = MAX_MILLIS;
+        List<Map<String, List<P>>> stored = new ArrayList<>();
+        for (Passenger<S, P> read : reads) {
+            Terms terms = read.errand().terms();
+            List<Passenger<S, P>> alike = passengers.get(terms);
+            if (alike == null) {
+                Map<String, List<P>> byNode = basis.storedFor(terms);
+                if (byNode == null) {
+                    read.decline();
+                    continue;
+                }
+                stored.add(byNode);
+                alike = new ArrayList<>(1);
+                passengers.put(terms, alike);
+            }
+            alike.add(read);
+            // The other half is for the general path.
+            millis = Math.min(millis, read.deadline().remainingMillis() / 2);
+        }
+        this.deadline = Deadline.afterMillis(millis);
+        this.itinerary = new Itinerary<>(leaders, first.open().schemaVersion(), basis.positions(), stored);
+    }
+
+    /** Completes on the loop, once every read has its answer. */
+    CompletableFuture<Void> start() {
+        Fanout fanout = node.peers().fanout();
+        Map<String, Stop<P>> stops = itinerary.stops();
+        if (passengers.isEmpty() || meetsLateNode(fanout.lateNodes())) {
+            end(Passenger::decline);
+            return ended;
+        }
+        Order<S> order = new Order<>(
+                first.open().tableId(),
+                first.shape(),
+                basis.version(),
+                List.copyOf(passengers.keySet()),
+                Math.clamp(ALL_BYTES / stops.size(), LEAST_ANSWER_BYTES, MOST_ANSWER_BYTES),
+                deadline.remainingMillis());
+        watchIn(stops.keySet().stream().anyMatch(this::isReplaceable) ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS);
+        fanout.ask(first.route().method(), order, stops, deadline)
+                .forEach((from, answer) -> answer.whenComplete((given, failure) -> hear(from, given, failure)));
+        return ended;
+    }
+
+    private boolean meetsLateNode(LateNodes lateNodes) {
+        for (String late : lateNodes.late()) {
+            if (itinerary.stops().containsKey(late)
+                    && (isReplaceable(late) || lateNodes.silent().contains(late))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isReplaceable(String stop) {
+        return basis.hasStandIns()
+                && itinerary.stops().size() <= MAX_STOPS_FOR_SHORT_PATIENCE
+                && !Objects.requireNonNull(itinerary.stops().get(stop)).hasStored();
+    }
+
+    /** On any thread. */
+    private void hear(String from, @Nullable Answer answer, @Nullable Throwable failure) {
+        if (failure == null) {
+            node.peers().fanout().lateNodes().answered(from);
+        }
+        boolean isTaken;
+        synchronized (this) {
+            if (decided) {
+                return;
+            }
+            isTaken = answer != null && itinerary.take(from, answer);
+            decided = !isTaken || itinerary.awaited().isEmpty();
+            if (!decided) {
+                return;
+            }
+        }
+        Runnable ending = isTaken ? this::arrive : () -> turnBack(from, failure);
+        if (loop.inEventLoop()) {
+            ending.run();
+        } else {
+            loop.execute(ending);
+        }
+    }
+
+    private void turnBack(String from, @Nullable Throwable failure) {
+        LOG.debug("A trip came to nothing on node {}", from, failure);
+        boolean isFull = failure != null && TidewaterException.from(failure).code() == ErrorCode.OVERLOADED;
+        end(isFull ? Passenger::refuse : Passenger::decline);
+    }
+
+    private void arrive() {
+        try {
+            Cut cut = first.open().withPositions(itinerary.positions());
+            Token token = Token.of(List.of(cut));
+            int read = 0;
+            for (List<Passenger<S, P>> alike : passengers.values()) {
+                List<ColumnBatch> given = itinerary.rowsOf(read++);
+                List<ColumnBatch> rows = given == null ? null : basis.complete(cut, given);
+                Optional<Fetched> fetched = rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows));
+                alike.forEach(passenger -> passenger.answer().complete(fetched));
+            }
+        } finally {
+            end(Passenger::decline);
+        }
+    }
+
+    private void watchIn(long millis) {
+        alarm = loop.schedule(() -> watch(millis), millis, TimeUnit.MILLISECONDS);
+    }
+
+    private void watch(long periodMillis) {
+        List<String> stragglers;
+        synchronized (this) {
+            stragglers = itinerary.awaited().size() <= MAX_PROBED ? List.copyOf(itinerary.awaited()) : List.of();
+        }
+        for (String straggler : stragglers) {
+            if (isFrozen(straggler)) {
+                hear(straggler, null, QueryErrors.of(ErrorCode.UNAVAILABLE, "It shows no sign of life"));
+            }
+        }
+        if (!ended.isDone()) {
+            watchIn(periodMillis);
+        }
+    }
+
+    private boolean isFrozen(String straggler) {
+        boolean isReplaceable = isReplaceable(straggler);
+        long patienceMillis = isReplaceable ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS;
+        if (straggler.equals(node.nodeId())
+                || System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(patienceMillis)
+                || node.peers().silentMillis(straggler) < patienceMillis - 1) {
+            return false;
+        }
+        node.peers().fanout().lateNodes().missed(straggler, startNanos);
+        return true;
+    }
+
+    /** @param rest settles the reads that have no answer */
+    private void end(Consumer<Passenger<S, P>> rest) {
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
+        basis.close();
+        passengers.values().forEach(alike -> alike.forEach(rest));
+        ended.complete(null);
+    }
+}

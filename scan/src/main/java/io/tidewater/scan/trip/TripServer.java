@@ -1,0 +1,111 @@
+package io.tidewater.scan.trip;
+
+import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.spi.log.PartitionLogs;
+import java.util.ArrayList;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.core.Deadline;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.List;
+import io.tidewater.spi.task.Threads;
+import io.tidewater.core.TidewaterException;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.trip.TripProtocol.Answer;
+import io.tidewater.scan.trip.TripProtocol.Order;
+import io.tidewater.scan.trip.TripProtocol.Stop;
+
+/** Answers one route's trips on this node: it proves its positions, and reads up to them. */
+public final class TripServer<S, P> implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TripServer.class);
+
+    /** Coordinators send few trips each and wait for them, so this is reached only if they keep giving up. */
+    private static final int MAX_TRIPS = 4_096;
+
+    private final Route<S, P> route;
+    private final Cluster cluster;
+    private final PartitionLogs logs;
+    private final Threads threads;
+    private final Semaphore places = new Semaphore(MAX_TRIPS);
+
+    public TripServer(NodeContext node, Cluster cluster, PartitionLogs logs, Route<S, P> route) {
+        this.route = route;
+        this.cluster = cluster;
+        this.logs = logs;
+        this.threads = Threads.platform("trip-read", Math.max(4, node.cores()));
+        node.peers().fanout().serve(route.method(), (order, stop, _) -> answer(order, stop));
+    }
+
+    private CompletableFuture<Answer> answer(Order<S> order, Stop<P> stop) {
+        Deadline deadline = Deadline.afterMillis(order.timeoutMillis());
+        return stop.partitions().length == 0
+                ? answer(order, stop, new long[0], deadline)
+                : logs.provePositions(order.tableId())
+                        .thenCompose(proved -> answer(order, stop, stop.through(proved), deadline));
+    }
+
+    private CompletableFuture<Answer> answer(Order<S> order, Stop<P> stop, long[] through, Deadline deadline) {
+        // It is read after the positions are known, so no row up to them has a later schema.
+        TablePlacement table = cluster.state().tables().get(order.tableId());
+        int schemaVersion = table == null ? 0 : table.definition().schema().version();
+        for (long position : through) {
+            if (position == TripProtocol.UNPROVED) {
+                return CompletableFuture.completedFuture(new Answer(schemaVersion, through, List.of()));
+            }
+        }
+        PositionRanges fresh = stop.fresh(through);
+        if (fresh.isEmpty() && !stop.hasStored()) {
+            return CompletableFuture.completedFuture(
+                    new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline)));
+        }
+        if (!places.tryAcquire()) {
+            return CompletableFuture.failedFuture(QueryErrors.overloaded("A node has too many reads waiting"));
+        }
+        return threads.supply(() -> {
+            places.release();
+            return new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline));
+        });
+    }
+
+    private List<@Nullable List<ColumnBatch>> readAll(
+            Order<S> order, Stop<P> stop, PositionRanges fresh, Deadline deadline) {
+        List<@Nullable List<ColumnBatch>> all = new ArrayList<>();
+        long leftBytes = order.maxBytes();
+        for (Terms terms : order.reads()) {
+            List<P> stored = stop.stored().get(all.size());
+            List<ColumnBatch> rows = null;
+            if (fresh.isEmpty() && stored.isEmpty()) {
+                rows = List.of();
+            } else if (leftBytes > 0 && !deadline.hasPassed()) {
+                rows = read(order, terms, fresh, stored, deadline);
+            }
+            for (int index = 0; rows != null && index < rows.size(); index++) {
+                leftBytes -= rows.get(index).sizeBytes();
+            }
+            all.add(rows);
+        }
+        return all;
+    }
+
+    private @Nullable List<ColumnBatch> read(
+            Order<S> order, Terms terms, PositionRanges fresh, List<P> stored, Deadline deadline) {
+        try {
+            return route.read(order, terms, fresh, stored, deadline);
+        } catch (TidewaterException e) {
+            LOG.debug("A read is left to the general path", e);
+            return null;
+        }
+    }
+
+    /** It waits for the reads, since they use the log's memory. */
+    @Override
+    public void close() {
+        threads.close();
+    }
+}

@@ -1,0 +1,66 @@
+package io.tidewater.sql.run;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.tidewater.sql.plan.Plan;
+import java.util.Objects;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Step;
+
+/** The plan of a statement that may go by trips, whatever its parameters' values. Any thread may use it. */
+final class ReadyPlan {
+    private static final int MAX_DOUBLINGS = 6;
+
+    final TableDefinition table;
+    final Plan plan;
+    final List<Step> steps;
+    final int parameterCount;
+    final List<ColumnType> inputTypes;
+
+    private final AtomicInteger wastedInARow = new AtomicInteger();
+    private final AtomicInteger toSkip = new AtomicInteger();
+
+    ReadyPlan(TableDefinition table, Plan plan, int parameterCount) {
+        this.table = table;
+        this.plan = plan;
+        this.steps = Objects.requireNonNull(plan.steps());
+        this.parameterCount = parameterCount;
+        this.inputTypes = read().columns().stream().map(ResultColumn::carrier).toList();
+    }
+
+    /** Whether it has one read that looks short, and needs no DuckDB. */
+    static boolean suits(Plan plan) {
+        if (plan.steps() == null || plan.reads().size() != 1) {
+            return false;
+        }
+        return switch (plan.reads().getFirst()) {
+            case Read.Scan scan ->
+                scan.isNarrow() && (scan.fragment() == null || scan.fragment().needsNoEngine());
+            case Read.View view ->
+                view.limit().count() == null || !view.conditions().isEmpty();
+            case Read.Search search ->
+                search.fragment() == null || search.fragment().needsNoEngine();
+            case Read.Internal _ -> false;
+        };
+    }
+
+    Read read() {
+        return plan.reads().getFirst();
+    }
+
+    /** A trip that ends on the general path is wasted, so after each such the next is tried twice as late. */
+    boolean isWorthATrip() {
+        return toSkip.get() <= 0 || toSkip.getAndDecrement() <= 0;
+    }
+
+    void noteWasted() {
+        toSkip.set((1 << wastedInARow.getAndUpdate(count -> Math.min(count + 1, MAX_DOUBLINGS))) - 1);
+    }
+
+    void noteAnswered() {
+        wastedInARow.set(0);
+    }
+}
