@@ -108,6 +108,10 @@ PLANNER_BUGS = {
     "both-tiers-are-read": ("ReadPlanner", "new Split(cold, hot,", "new Split(cold, unread,"),
     "skips-files-that-are-wanted": ("ReadPlanner", "= cold.after(range)", "= cold.through(range)"),
     "partial-cover-counts-as-whole": ("Tiling", "unread = unread.minus(ranges);", "unread = PositionRanges.EMPTY;"),
+    "trip-trusts-an-unproved-partition": ("TripProtocol", "position < 0 ? UNPROVED :", ""),
+    "trip-keeps-its-basis-as-the-cut": ("Itinerary", "positions[partitions[index]] = answer.through()[index];", ""),
+    "trip-skips-nodes-that-lead-nothing": ("Itinerary", "addStop(node, NO_PARTITIONS, stored);", ""),
+    "trip-takes-a-part-for-the-whole": ("Itinerary", "rows.set(read, null);", ""),
 }
 
 MIRROR_BUGS = {

@@ -161,7 +161,7 @@ final class ReadLoop {
             health.silent(address);
             if (copies < MAX_COPIES && !deadline.hasPassed()) {
                 String other = choose(1);
-                if (!health.isSuspect(other)) {
+                if (!health.isSuspect(other) && pace.mayCopy()) {
                     sendTo(other);
                 }
             }
@@ -202,7 +202,11 @@ final class ReadLoop {
                 health.silent(node);
             }
             address = null;
-            long delayNanos = Backoff.delayNanos(failure.problem(), failures++, ThreadLocalRandom.current());
+            long delayNanos = Backoff.delayNanos(failure.problem(), failures, ThreadLocalRandom.current());
+            if (failure.code() == ErrorCode.OVERLOADED) {
+                delayNanos = ReadPace.afterRefusalNanos(delayNanos, failures, deadline.nanos() - System.nanoTime());
+            }
+            failures++;
             if (failure.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
                 loop.schedule(() -> attemptOn(choose(1)), delayNanos, NANOSECONDS);
             } else {

@@ -12,6 +12,12 @@ final class ReadPace {
     private static final long WINDOW_NANOS = SECONDS.toNanos(1);
     private static final int MIN_NODES = 4;
 
+    /** When all nodes are overloaded they all seem to stall, so after this many copies only a share of reads get one. */
+    private static final int SPARE_COPIES = 256;
+
+    private static final int ANSWERS_FOR_A_COPY = 8;
+    private static final int MAX_DOUBLINGS = 3;
+
     /** Reads a second that are worth another connection. */
     private static final int READS_FOR_A_NODE = 20;
 
@@ -29,7 +35,8 @@ final class ReadPace {
 
     private long medianNanos = MAX_PATIENCE_NANOS;
     private long windowNanos;
-    private int reads;
+    private int credit = SPARE_COPIES * ANSWERS_FOR_A_COPY;
+ private int reads;
     private long readsPerSecond;
 
     ReadPace(long nowNanos) {
@@ -50,6 +57,7 @@ final class ReadPace {
 
     /** Equal steps up and down lead to the median, which a stall's late answers hardly move. */
     void answered(long tookNanos) {
+ credit = Math.min(credit + 1, SPARE_COPIES * ANSWERS_FOR_A_COPY);
         long stepNanos = Long.signum(tookNanos - medianNanos) * (medianNanos / 16);
         medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS);
     }
@@ -64,6 +72,18 @@ final class ReadPace {
     /** How long the first of a run may wait for the others. */
     long gatheringNanos() {
         return Math.min(MAX_GATHERING_NANOS, medianNanos / GATHERED_SHARE);
+    }
+
+    /** Asks leave to send a read to a further node. */
+    boolean mayCopy() {
+        boolean may = credit >= ANSWERS_FOR_A_COPY;
+        credit -= may ? ANSWERS_FOR_A_COPY : 0;
+        return may;
+    }
+
+    /** A read that is refused again and again stays away ever longer, but for at most half of the time that it has left. */
+    static long afterRefusalNanos(long askedNanos, int earlierFailures, long leftNanos) {
+        return Math.max(askedNanos, Math.min(askedNanos << Math.min(earlierFailures, MAX_DOUBLINGS), leftNanos / 2));
     }
 
     /** How long a node may be quiet before it is asked for a sign of life. */

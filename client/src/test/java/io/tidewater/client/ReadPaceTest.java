@@ -35,6 +35,24 @@ class ReadPaceTest {
     }
 
     @Test
+    void copiesAndRetriesCannotMultiplyAnOverload() {
+        int burst = 0;
+        while (pace.mayCopy()) {
+            burst++;
+        }
+        int later = 0;
+        for (int read = 0; read < 800; read++) {
+            pace.answered(MILLI);
+            later += pace.mayCopy() ? 1 : 0;
+        }
+        assertThat(burst).isEqualTo(256);
+        assertThat(later).isEqualTo(100);
+        assertThat(ReadPace.afterRefusalNanos(10, 0, 1_000)).isEqualTo(10);
+        assertThat(ReadPace.afterRefusalNanos(10, 9, 1_000)).isEqualTo(80);
+        assertThat(ReadPace.afterRefusalNanos(10, 9, 60)).isEqualTo(30);
+    }
+
+    @Test
     void aStallIsJudgedByUsualReadsAndByTheWorkAlreadyDone() {
         for (int read = 0; read < 1_000; read++) {
             pace.answered(read % 10 == 0 ? 300 * MILLI : 10 * MILLI);

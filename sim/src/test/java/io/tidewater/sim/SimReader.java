@@ -1,5 +1,7 @@
 package io.tidewater.sim;
 
+import io.tidewater.lake.testing.Row;
+import io.tidewater.lake.format.Root;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
@@ -57,6 +59,8 @@ final class SimReader {
         cuts.forEach(cut -> Arrays.setAll(floor, partition -> Math.max(floor[partition], cut.position(partition))));
         if (!cuts.isEmpty() && scheduler.chance(0.2)) {
             scan(scheduler.oneOf(cuts));
+        } else if (scheduler.chance(0.3)) {
+            takeTrip(floor, receipts.isEmpty() ? null : receipts.getLast());
         } else if (receipts.isEmpty()) {
             chooseCut(floor, null, new long[world.partitions], 0);
         } else {
@@ -64,6 +68,22 @@ final class SimReader {
                     floor,
                     scheduler.oneOf(receipts.subList(Math.max(0, receipts.size() - RECENT_RECEIPTS), receipts.size())));
         }
+    }
+
+    /** Its cut must have the latest acknowledged row, though no token asks for that. */
+    private void takeTrip(long[] floor, Receipt latest) {
+        ClusterState state = controller.stateOn(coordinator);
+        Root version = ((CommittedLake) world.lake).knownOn(coordinator);
+        Receipt replicated = latest == null || latest.ack().level() == Level.ACCEPTED ? null : latest;
+        Runnable generalPath = () -> chooseCut(floor, replicated, new long[world.partitions], 0);
+        if (state == null || version == null) {
+            generalPath.run();
+            return;
+        }
+        new SimTrip(world, state, version, (cut, rows) -> {
+                    note(cut, floor, replicated);
+                    check(PositionRanges.upTo(cut.positions()), rows);
+                }, generalPath).start();
     }
 
     private void awaitToken(long[] floor, Receipt receipt) {
@@ -108,6 +128,11 @@ final class SimReader {
             return;
         }
         Cut cut = new Cut(TABLE, positions, 1, Floors.NONE);
+ note(cut, floor, token);
+ scan(cut);
+ }
+
+ private void note(Cut cut, long[] floor, Receipt token) {
         Invariant.WATERMARKS_NEVER_GO_BACK.require(
                 cut.covers(floor), () -> cut + " came after " + Arrays.toString(floor));
         Invariant.TOKENS_NAME_THEIR_ROWS.require(
@@ -115,7 +140,6 @@ final class SimReader {
                         || cut.position(token.write().partition) >= token.ack().position(),
                 () -> cut + " lacks " + token);
         cuts.add(cut);
-        scan(cut);
     }
 
     private void scan(Cut cut) {
@@ -124,15 +148,16 @@ final class SimReader {
                 ? new long[world.partitions]
                 : cut.min(scheduler.oneOf(cuts).positions());
         PositionRanges ranges = PositionRanges.between(after, cut.positions());
-        new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> {
-                    Digest read = Digest.of(rows);
+        new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> check(ranges, rows)).start();
+ }
+
+ private void check(PositionRanges ranges, List<Row> rows) {
+ Digest read = Digest.of(rows);
                     Digest written = Digest.written(world.promises, ranges);
                     Invariant.TOKENS_NAME_THEIR_ROWS.require(
                             read.equals(written), () -> "A query of %s read %s of %s".formatted(ranges, read, written));
                     answeredQueries++;
                     scheduler.after(scheduler.between(1, 200), this::query);
-                })
-                .start();
     }
 
     /** By the coordinator's own state, which may be old. While it has none, any node is asked. */

@@ -16,15 +16,12 @@ import java.util.Map;
 /**
  * Decides which of one table's waiting reads leave on the next trip. A few trips run at a time, so the busier the nodes are,
  * the more reads share each message. It does no I/O and reads no clock, and one thread owns it.
- *
- * <p>Once a backlog stands, the newest reads go first, and the oldest are refused. Taken in order, all would be late.
  */
 final class Departures<R> {
     static final int MAX_WAITING = 2_048;
     static final int MAX_READS_IN_TRIP = 64;
 
-    /** A read that has waited this long shows that the backlog is no passing burst. */
-    static final long BACKLOG_MILLIS = 1_000;
+    
 
     /** How many trips may run at once, for one company and for all. */
     record Limits(int ofCompany, int ofTable) {}
@@ -35,6 +32,7 @@ final class Departures<R> {
 
     private static final class Line<R> {
         final Deque<Waiting<R>> waiting = new ArrayDeque<>();
+ final Backlog order = new Backlog();
         int running;
     }
 
@@ -86,8 +84,9 @@ final class Departures<R> {
         int count = Math.min(MAX_READS_IN_TRIP, Math.ceilDiv(line.waiting.size(), limits.ofCompany()));
         List<R> reads = new ArrayList<>(count);
         while (reads.size() < count && !line.waiting.isEmpty()) {
-            boolean isBacklog = nowMillis - line.waiting.getFirst().sinceMillis() >= BACKLOG_MILLIS;
-            Waiting<R> next = isBacklog ? line.waiting.removeLast() : line.waiting.removeFirst();
+            long waitedMillis = nowMillis - line.waiting.getFirst().sinceMillis();
+            Waiting<R> next =
+                    line.order.takesNewest(waitedMillis) ? line.waiting.removeLast() : line.waiting.removeFirst();
             if (nowMillis > next.untilMillis()) {
                 refuse(next);
             } else {

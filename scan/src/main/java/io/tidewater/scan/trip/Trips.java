@@ -62,7 +62,7 @@ public final class Trips {
             long nowMillis = Deadline.nowMillis();
             departures
                     .computeIfAbsent(tableId, _ -> new Departures<>(this::refuse))
-                    .add(company, read, nowMillis, nowMillis + deadline.remainingMillis() - LEAST_MILLIS / 2);
+                    .add(company, read, nowMillis, nowMillis + deadline.remainingMillis() / 2);
             depart(tableId);
         });
         return read.answer();

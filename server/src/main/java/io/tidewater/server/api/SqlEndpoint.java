@@ -63,13 +63,21 @@ public final class SqlEndpoint {
                 deadline.remainingMillis(),
                 arguments.tokens("since"),
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
-        return services.shortReads()
+        long beganNanos = System.nanoTime();
+ return services.shortReads()
                 .answer(request, exchange.access())
                 .thenApply(page -> page.map(whole -> reply(exchange, format, whole))
                         .orElseGet(() -> streamed(
                                 exchange,
                                 format,
-                                () -> services.sql().execute(request, exchange.access(), new CompletableFuture<>()))));
+                                () -> execute(request.begunAt(beganNanos), exchange))));
+    }
+
+    /** A read ends when its caller goes away. Any other statement is carried out, since it may be half done. */
+    private QueryResult execute(QueryRequest request, Exchange exchange) {
+        boolean isRead = request.sql().stripLeading().regionMatches(true, 0, "select", 0, 6);
+        return services.sql()
+                .execute(request, exchange.access(), isRead ? exchange.whenAbandoned() : new CompletableFuture<>());
     }
 
     private HttpRoutes.Reply reply(Exchange exchange, RowFormat format, QueryPage page) {

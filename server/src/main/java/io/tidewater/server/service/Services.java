@@ -1,5 +1,6 @@
 package io.tidewater.server.service;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.cuts.Stages;
 import io.tidewater.cuts.route.Tables;
@@ -24,10 +25,9 @@ public record Services(
     /** Runs a statement by the quickest path. It blocks. */
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         access.requireValid();
-        return shortReads
-                .answer(request, access)
-                .join()
+ long beganNanos = System.nanoTime();
+        return Deadline.awaitWithoutLimit(shortReads.answer(request, access))
                 .<QueryResult>map(PageResult::new)
-                .orElseGet(() -> sql.execute(request, access, cancel));
+                .orElseGet(() -> sql.execute(request.begunAt(beganNanos), access, cancel));
     }
 }

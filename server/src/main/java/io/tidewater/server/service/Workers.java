@@ -1,5 +1,6 @@
 package io.tidewater.server.service;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -36,7 +37,7 @@ public final class Workers implements AutoCloseable {
                         .daemon()
                         .factory(),
                 (_, _) -> {
-                    throw refusal("statements");
+                    throw refusal("statements").withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500)).toException();
                 });
         decoders = new ThreadPoolExecutor(
                 cores,
@@ -46,7 +47,7 @@ public final class Workers implements AutoCloseable {
                 new ArrayBlockingQueue<>(MAX_WAITING_BODIES),
                 Thread.ofPlatform().name("decoder-", 1).daemon().factory(),
                 (_, _) -> {
-                    throw refusal("writes");
+                    throw refusal("writes").toException();
                 });
         decoders.allowCoreThreadTimeOut(true);
     }
@@ -65,9 +66,6 @@ public final class Workers implements AutoCloseable {
         decoders.shutdown();
     }
 
-    private static TidewaterException refusal(String what) {
+    private static Problem refusal(String what) {
         return Problem.of(ErrorCode.OVERLOADED, "This node has too many %s waiting".formatted(what))
-                .withOutcome(Outcome.NOT_WRITTEN)
-                .toException();
-    }
-}
+                .withOutcome(Outcome.NOT_WRITTEN); } }

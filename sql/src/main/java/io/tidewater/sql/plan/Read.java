@@ -22,6 +22,16 @@ public sealed interface Read {
  /** By which its rows are pruned. */
  List<Condition> conditions();
 
+    /** Whether Java alone can give its rows, if its conditions all turn into exact filters. */
+    default boolean needsNoEngine() {
+        return switch (this) {
+            case Scan scan -> scan.fragment == null || scan.fragment.needsNoEngine();
+            case Search search -> search.fragment == null || search.fragment.needsNoEngine();
+            case View _ -> true;
+            case Internal _ -> false;
+        };
+    }
+
     /** A scan of a table. Without a fragment, it gives the fields of all rows that the conditions do not rule out. */
     record Scan(
             String input,

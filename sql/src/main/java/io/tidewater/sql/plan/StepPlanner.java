@@ -141,11 +141,17 @@ final class StepPlanner {
             columns.add(Step.columnAt(columns.size(), column.name(), column.carrier()));
         }
         // A user's own aggregate reads a subquery, or rows that have no fragment.
-        boolean arePartial = read instanceof Read.View
-                || (read instanceof Read.Scan scan
-                        && scan.fragment() != null
-                        && scan.fragment().work() == Read.Work.PARTIAL_AGGREGATE);
+        boolean arePartial = switch (read) {
+            case Read.View _ -> true;
+            case Read.Scan scan -> isPartialAggregate(scan.fragment());
+            case Read.Search search -> isPartialAggregate(search.fragment());
+            case Read.Internal _ -> false;
+        };
         return new Rows(nameOf(table.alias()), columns, arePartial);
+    }
+
+    private static boolean isPartialAggregate(Read.@Nullable Fragment fragment) {
+        return fragment != null && fragment.work() == Read.Work.PARTIAL_AGGREGATE;
     }
 
     private void addFilter(List<Expr> conjuncts, Rows rows) {

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
@@ -50,7 +51,7 @@ final class Admission {
                 shortPlaces == 0 ? Math.clamp(node.cores() * 4L, 16, 64) : shortPlaces,
                 longPlaces == 0 ? Math.clamp(node.cores() / 2, 2, 8) : longPlaces,
                 Math.max(1, node.settings().get(QUEUE_LENGTH)),
-                node.settings().get(SHORT_MILLIS));
+                node.settings().get(SHORT_MILLIS), true);
         lanes = new Lanes<>(limits);
         if (shortPlaces == 0) {
             cluster.subscribe(state -> resize(limits.sharedBy(state.members().size())));
@@ -79,7 +80,9 @@ final class Admission {
         if (!ticket.admitted().isDone()) {
             recheck.wakeAfter(RECHECK_MILLIS);
             try {
-                query.deadline().await(ticket.admitted());
+                // With less time than this, a short query would probably keep all nodes busy and still fail.
+                int leftMillis = query.deadline().remainingMillis();
+                Deadline.afterMillis(isLong ? leftMillis : leftMillis - leftMillis / 4).await(ticket.admitted());
             } catch (TidewaterException e) {
                 throw e.code() == ErrorCode.TIMEOUT
                         ? refusal("The query's time ran out while it waited for others to end")
@@ -105,12 +108,10 @@ final class Admission {
     private synchronized boolean offer(Ticket ticket, boolean isLong) {
         return isLong
                 ? lanes.offerLong(ticket)
-                : lanes.offerShort(
-                        ticket,
-                        ticket.query().tables().stream()
-                                .map(TableDefinition::id)
-                                .toList());
+                : lanes.offerShort(ticket, ticket.query().tables().stream().map(TableDefinition::id).toList(), Deadline.nowMillis());
     }
+
+    
 
     private synchronized int waitingCount() {
         return lanes.waitingCount();

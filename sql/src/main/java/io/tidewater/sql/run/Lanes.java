@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.trip.Backlog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,9 +28,9 @@ final class Lanes<Q> {
      *
      * @param queueLength for each lane
      * @param shortMillis how long a query may hold a short place that another is waiting for
-     */
-    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis) {
-        private static final int SMALL_CLUSTER_NODES = 24;
+ * @param evicts whether one that overstays among too many others is ended
+ */
+    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis, boolean evicts) { private static final int SMALL_CLUSTER_NODES = 24;
         private static final int MAX_SLOWNESS = 5;
 
         /**
@@ -42,7 +43,8 @@ final class Lanes<Q> {
                     Math.max(Math.min(2, shortPlaces), shortPlaces * SMALL_CLUSTER_NODES / nodes),
                     longPlaces,
                     queueLength,
-                    Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS));
+                    Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS),
+ evicts && nodeCount <= SMALL_CLUSTER_NODES);
         }
     }
 
@@ -52,8 +54,11 @@ final class Lanes<Q> {
     /** The short queries that read the same tables. */
     private final class Party {
         final Object tables;
-        final SequencedSet<Q> waiting = new LinkedHashSet<>();
-        int running;
+        /** With the time at which each came. */
+ final SequencedMap<Q, Long> waiting = new LinkedHashMap<>();
+
+ final Backlog order = new Backlog();
+ int running;
 
         Party(Object tables) {
             this.tables = tables;
@@ -86,15 +91,15 @@ final class Lanes<Q> {
     }
 
     /** False if the queue is full. One that others have filled still takes a few for these tables. */
-    boolean offerShort(Q query, Object tables) {
-        Party party = parties.get(tables);
+ boolean offerShort(Q query, Object tables, long nowMillis) { Party party = parties.get(tables);
         boolean few = party == null || party.waiting.size() < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
         if (waitingShort() >= limits.queueLength() * (few ? 2L : 1L)) {
             return false;
         }
         party = parties.computeIfAbsent(tables, Party::new);
         partyOf.put(query, party);
-        return party.waiting.add(query);
+        party.waiting.put(query, nowMillis);
+ return true;
     }
 
     /** A short query that waits for the store gives up its place, unless as many as may queue have done so. */
@@ -124,7 +129,8 @@ final class Lanes<Q> {
             if (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted())) {
                 break;
             }
-            Q query = party.waiting.removeFirst();
+            boolean newest = party.order.takesNewest(nowMillis - party.waiting.firstEntry().getValue());
+            Q query = (newest ? party.waiting.pollLastEntry() : party.waiting.pollFirstEntry()).getKey();
             party.running++;
             parties.putLast(party.tables, party);
             shortSinceMillis.put(query, nowMillis);
@@ -151,7 +157,7 @@ final class Lanes<Q> {
             return true;
         }
         Map.Entry<Q, Long> oldest = shortSinceMillis.firstEntry();
-        if (nowMillis - oldest.getValue() < limits.shortMillis()) {
+        if (nowMillis - oldest.getValue() < limits.shortMillis() || (overstayed.size() >= limits.shortPlaces() && !limits.evicts())) {
             return false;
         }
         leaveShortLane(oldest.getKey());

@@ -33,16 +33,14 @@ final class ReadyPlan {
 
     /** Whether it has one read that looks short, and needs no DuckDB. */
     static boolean suits(Plan plan) {
-        if (plan.steps() == null || plan.reads().size() != 1) {
+        if (plan.steps() == null || !plan.reads().getFirst().needsNoEngine()) {
             return false;
         }
         return switch (plan.reads().getFirst()) {
-            case Read.Scan scan ->
-                scan.isNarrow() && (scan.fragment() == null || scan.fragment().needsNoEngine());
-            case Read.View view ->
+            case Read.Scan scan -> scan.isNarrow();
+ case Read.View view ->
                 view.limit().count() == null || !view.conditions().isEmpty();
-            case Read.Search search ->
-                search.fragment() == null || search.fragment().needsNoEngine();
+            case Read.Search _ -> true;
             case Read.Internal _ -> false;
         };
     }

@@ -87,6 +87,11 @@ final class Requests {
                         ranking));
     }
 
+    /** Any other value may have been a literal, which DuckDB would refuse. */
+    boolean seeksText(Read.Search search) {
+        return Constants.evaluate(search.query(), arguments).orElse(null) instanceof String;
+    }
+
     private @Nullable Top topOf(Read.Scan scan, Read.Fragment fragment) {
         Read.Ranking written = fragment.ranking();
         Searches.Ranking ranking = written == null ? null : ranking(written);

@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -26,9 +27,17 @@ final class SharedPlans {
     private static final int MAX_SHAPES = 1_024;
     private static final int MAX_CHARS = 8 << 10;
 
+    /** What must take the literals: conditions, and perhaps a search. */
+    private record Uses(List<Condition> conditions, Read.@Nullable Search search) {
+        boolean areSureOf(Arguments arguments) {
+            return Pruning.inJava(arguments).exactFilters(conditions).isPresent()
+                    && (search == null || new Requests(arguments).seeksText(search));
+        }
+    }
+
     private final Cache<String, String> firstTexts = Caches.ofCount(MAX_SHAPES);
     /** Empty for a shape that cannot be shared. */
-    private final Memo<String, List<Condition>> conditions = new Memo<>(MAX_SHAPES);
+    private final Memo<String, Optional<Uses>> uses = new Memo<>(MAX_SHAPES);
 
     /**
      * The statement with parameters, or null if it should run as written.
@@ -41,18 +50,16 @@ final class SharedPlans {
         if (shape == null || sql.equals(firstTexts.get(shape.sql(), _ -> sql))) {
             return null;
         }
-        List<Condition> all = conditions.get(shape.sql(), deadline, () -> {
+        Optional<Uses> all = uses.get(shape.sql(), deadline, () -> {
             try {
-                return conditionsOf(planner.apply(shape));
+                return usesOf(planner.apply(shape));
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.INVALID_SQL) {
-                    throw e;
-                }
-                return List.of();
+                    throw e; } return Optional.empty();
             }
         });
         Arguments arguments = new Arguments(shape.params(), shape.params().size(), Instant.now());
-        return !all.isEmpty() && Pruning.inJava(arguments).exactFilters(all).isPresent() ? shape : null;
+        return all.filter(known -> known.areSureOf(arguments)).isPresent() ? shape : null;
     }
 
     /** Null if the statement has no literal that could become a parameter. */
@@ -65,25 +72,18 @@ final class SharedPlans {
         return shape.params().size() == params.size() ? null : shape;
     }
 
-    private static List<Condition> conditionsOf(Plan plan) {
-        List<Step> steps = plan.steps();
-        if (steps == null) {
-            return List.of();
+    private static Optional<Uses> usesOf(Plan plan) {
+        if (plan.steps() == null || !plan.reads().getFirst().needsNoEngine()) {
+            return Optional.empty();
         }
-        List<Condition> all = new ArrayList<>();
-        switch (plan.reads().getFirst()) {
-            case Read.Scan scan
-            when scan.fragment() == null || scan.fragment().needsNoEngine() -> all.addAll(scan.conditions());
-            case Read.View view -> all.addAll(view.conditions());
-            default -> {
-                return List.of();
-            }
-        }
-        for (Step step : steps) {
+        Read read = plan.reads().getFirst();
+        List<Condition> all = new ArrayList<>(read.conditions());
+        for (Step step : plan.steps()) {
             if (step instanceof Step.Filter filter) {
                 all.addAll(filter.conditions());
             }
         }
-        return all;
+        Read.Search search = read instanceof Read.Search found ? found : null;
+        return all.isEmpty() && search == null ? Optional.empty() : Optional.of(new Uses(all, search));
     }
 }

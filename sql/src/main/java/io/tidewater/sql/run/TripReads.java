@@ -121,6 +121,7 @@ public final class TripReads implements ShortReads {
             case Read.View view -> readers.views().errand(requests.view(view, pruned, open, null));
             case Read.Search search ->
                 requests.search(search, pruned, open, null)
+.filter(_ -> requests.seeksText(search))
                         .map(readers.searches()::errand)
                         .orElse(null);
             case Read.Internal _ -> null;

@@ -1,19 +1,20 @@
 package io.tidewater.sql.run;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LanesTest {
-    private final Lanes<String> lanes = new Lanes<>(new Lanes.Limits(1, 1, 2, 1_000));
+    private final Lanes<String> lanes = new Lanes<>(new Lanes.Limits(1, 1, 2, 1_000, true));
 
     @Test
     void theCoordinatorsOfALargeClusterShareItsPlaces() {
-        Lanes.Limits own = new Lanes.Limits(16, 2, 128, 1_000);
+        Lanes.Limits own = new Lanes.Limits(16, 2, 128, 1_000, true);
         assertThat(own.sharedBy(3)).isEqualTo(own);
-        assertThat(own.sharedBy(96)).isEqualTo(new Lanes.Limits(4, 2, 128, 4_000));
-        assertThat(own.sharedBy(1_000)).isEqualTo(new Lanes.Limits(2, 2, 128, 5_000));
+        assertThat(own.sharedBy(96)).isEqualTo(new Lanes.Limits(4, 2, 128, 4_000, false));
+        assertThat(own.sharedBy(1_000)).isEqualTo(new Lanes.Limits(2, 2, 128, 5_000, false));
     }
 
     @Test
@@ -41,9 +42,32 @@ class LanesTest {
     void onlyABoundedNumberMayOverstay() {
         start("slow 1", false, 0);
         start("slow 2", false, 1_000);
-        lanes.offerShort("quick", "t");
+        lanes.offerShort("quick", "t", 0);
 
         assertThat(lanes.decide(2_000)).isEqualTo(new Lanes.Decisions<>(List.of("quick"), List.of("slow 2")));
+    }
+
+    @Test
+    void aLargeClusterEndsNoQueryThatItHasWorkedFor() {
+        lanes.resize(new Lanes.Limits(1, 1, 2, 1_000, false));
+        start("slow 1", false, 0);
+        start("slow 2", false, 1_000);
+        lanes.offerShort("next", "t", 2_000);
+
+        assertThat(lanes.decide(9_000)).isEqualTo(new Lanes.Decisions<>(List.of(), List.of()));
+    }
+
+    @Test
+    void aStandingBacklogIsServedNewestFirstWithoutStarvingTheOldest() {
+        lanes.resize(new Lanes.Limits(1, 1, 10, 60_000, true));
+        List.of("0", "1", "2", "3", "4", "5", "6").forEach(query -> start(query, false, 0));
+        List<String> order = new ArrayList<>(List.of("0"));
+        for (long nowMillis : List.of(999L, 1_000L, 1_000L, 1_000L, 1_000L)) {
+            lanes.remove(order.getLast());
+            order.addAll(lanes.decide(nowMillis).started());
+        }
+
+        assertThat(order).containsExactly("0", "1", "6", "5", "4", "2");
     }
 
     @Test
@@ -60,11 +84,11 @@ class LanesTest {
     @Test
     void aTableThatFillsThePlacesAndTheQueueDoesNotHoldUpAnother() {
         List.of("stuck", "waiting 1", "waiting 2").forEach(query -> start(query, false, 0));
-        assertThat(lanes.offerShort("waiting 3", "t")).isFalse();
+        assertThat(lanes.offerShort("waiting 3", "t", 0)).isFalse();
 
-        assertThat(lanes.offerShort("other 1", "other table")).isTrue();
+        assertThat(lanes.offerShort("other 1", "other table", 0)).isTrue();
         assertThat(lanes.decide(0).started()).containsExactly("other 1");
-        assertThat(lanes.offerShort("other 2", "other table")).isTrue();
+        assertThat(lanes.offerShort("other 2", "other table", 0)).isTrue();
         assertThat(lanes.decide(0).started()).isEmpty();
         lanes.remove("other 1");
         assertThat(lanes.decide(0).started()).containsExactly("other 2");
@@ -82,7 +106,7 @@ class LanesTest {
     }
 
     private List<String> start(String query, boolean isLong, long nowMillis) {
-        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t"))
+        assertThat(isLong ? lanes.offerLong(query) : lanes.offerShort(query, "t", nowMillis))
                 .isTrue();
         return lanes.decide(nowMillis).started();
     }
