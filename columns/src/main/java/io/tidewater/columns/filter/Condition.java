@@ -1,5 +1,6 @@
 package io.tidewater.columns.filter;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.columns.vector.Extent;
@@ -24,14 +25,21 @@ sealed interface Condition {
     /** Keeps those of {@code rows[0..count)} that meet it, and returns how many they are. */
     int narrow(Values values, int[] rows, int count);
 
-    /** The wanted values as {@link KeyIndex} knows them; empty if the condition is only a range. */
+    /** See {@link RowFilter#nextNamed}. */
+ int next(Values values, int fromRow, int step);
+
+ /** The wanted values as {@link KeyIndex} knows them; empty if the condition is only a range. */
     long[] hashes();
 
     /** Null if the filter says nothing, or its values do not suit the column. */
     static @Nullable Condition of(Column column, ColumnFilter filter) {
-        List<Object> all = Stream.concat(
-                        Stream.of(filter.lower(), filter.upper()).filter(Objects::nonNull), filter.anyOf().stream())
-                .toList();
+        List<Object> all = new ArrayList<>(filter.anyOf());
+        if (filter.lower() != null) {
+            all.add(filter.lower());
+        }
+        if (filter.upper() != null) {
+            all.add(filter.upper());
+        }
         if (all.isEmpty()) {
             return null;
         }
@@ -39,24 +47,36 @@ sealed interface Condition {
                 ? List.of(all.getFirst())
                 : filter.anyOf();
         ColumnType type = column.type();
-        if (Values.isIntegral(type) && all.stream().allMatch(Long.class::isInstance)) {
+        if (Values.isIntegral(type)) {
+            for (Object value : all) {
+                if (!(value instanceof Long)) {
+                    return null;
+                }
+            }
+            long[] wanted = new long[anyOf.size()];
+            Arrays.setAll(wanted, index -> (Long) anyOf.get(index));
+            Arrays.sort(wanted);
             return new OnNumbers(
                     column,
                     filter.lower() instanceof Long lower ? lower : Long.MIN_VALUE,
                     filter.upper() instanceof Long upper ? upper : Long.MAX_VALUE,
-                    anyOf.stream().mapToLong(Long.class::cast).sorted().toArray());
+                    wanted);
         }
-        if (all.stream().allMatch(value -> bytesOf(type, value) != null)) {
-            return new OnStrings(
-                    column,
-                    Objects.requireNonNullElse(bytesOf(type, filter.lower()), new byte[0]),
-                    bytesOf(type, filter.upper()),
-                    anyOf.stream()
-                            .map(value -> bytesOf(type, value))
-                            .sorted(Arrays::compareUnsigned)
-                            .toArray(byte[][]::new));
+        if (all.stream().anyMatch(value -> bytesOf(type, value) == null)) {
+            return null;
         }
-        return null;
+        byte[][] wanted = anyOf.stream()
+                .map(value -> bytesOf(type, value))
+                .sorted(Arrays::compareUnsigned)
+                .toArray(byte[][]::new);
+        return new OnStrings(
+                column,
+                Objects.requireNonNullElse(bytesOf(type, filter.lower()), new byte[0]),
+                bytesOf(type, filter.upper()),
+                wanted,
+                Arrays.stream(wanted)
+                        .mapToLong(value -> Values.hashOf(Arrays.copyOf(value, value.length + 8), 0, value.length))
+                        .toArray());
     }
 
     private static byte @Nullable [] bytesOf(ColumnType type, @Nullable Object value) {
@@ -88,6 +108,18 @@ sealed interface Condition {
         }
 
         @Override
+        public int next(Values values, int fromRow, int step) {
+            long least = hashes[0];
+            long width = hashes[hashes.length - 1] - least;
+            long[] words = values.words;
+            int row = fromRow;
+            for (int size = values.size; row >= 0 && row < size && Long.compareUnsigned(words[row] - least, width) > 0; ) {
+                row += step;
+            }
+            return row;
+        }
+
+        @Override
         public int narrow(Values values, int[] rows, int count) {
             long from = hashes.length == 0 ? lower : Math.max(lower, hashes[0]);
             long to = hashes.length == 0 ? upper : Math.min(upper, hashes[hashes.length - 1]);
@@ -116,7 +148,7 @@ sealed interface Condition {
     }
 
     /** @param anyOf in order */
-    record OnStrings(Column column, byte[] lower, byte @Nullable [] upper, byte[][] anyOf) implements Condition {
+    record OnStrings(Column column, byte[] lower, byte @Nullable [] upper, byte[][] anyOf, long[] hashes) implements Condition {
         @Override
         public boolean overlaps(Extent extent) {
             if (!(extent instanceof Extent.Strings(byte[] from, byte[] to))) {
@@ -132,8 +164,7 @@ sealed interface Condition {
         public int narrow(Values values, int[] rows, int count) {
             int kept = 0;
             for (int index = 0; index < count; index++) {
-                byte[] value = values.bytesOf(values.words[rows[index]]);
-                if (!values.nulls[rows[index]] && overlaps(new Extent.Strings(value, value))) {
+                if (admits(values, rows[index])) {
                     rows[kept++] = rows[index];
                 }
             }
@@ -141,10 +172,41 @@ sealed interface Condition {
         }
 
         @Override
-        public long[] hashes() {
-            return Arrays.stream(anyOf)
-                    .mapToLong(value -> Values.hashOf(Arrays.copyOf(value, value.length + 8), 0, value.length))
-                    .toArray();
+        public int next(Values values, int fromRow, int step) {
+            int row = fromRow;
+            while (row >= 0 && row < values.size && !admits(values, row)) {
+                row += step;
+            }
+            return row;
+        }
+
+        private boolean admits(Values values, int row) {
+            long span = values.words[row];
+            return !values.nulls[row]
+                    && (anyOf.length == 0 || isListed(values, span))
+                    && compare(values, span, lower) >= 0
+                    && (upper == null || compare(values, span, upper) <= 0);
+        }
+
+        private boolean isListed(Values values, long span) {
+            for (int low = 0, high = anyOf.length; low < high; ) {
+                int middle = (low + high) >>> 1;
+                int order = compare(values, span, anyOf[middle]);
+                if (order == 0) {
+                    return true;
+                } else if (order < 0) {
+                    high = middle;
+                } else {
+                    low = middle + 1;
+                }
+            }
+            return false;
+        }
+
+        private static int compare(Values values, long span, byte[] other) {
+            int offset = Values.offsetOf(span);
+            return Arrays.compareUnsigned(
+                    values.heap.array, offset, offset + Values.lengthOf(span), other, 0, other.length);
         }
     }
 }

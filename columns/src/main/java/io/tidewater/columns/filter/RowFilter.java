@@ -64,18 +64,26 @@ public final class RowFilter {
      */
     public RowFilter(
             List<Column> known, List<ColumnFilter> filters, List<Column> columns, Consumer<ColumnBatch> batches) {
-        for (ColumnFilter filter : filters) {
-            known.stream()
-                    .filter(column -> column.fieldId() == filter.fieldId())
-                    .findFirst()
-                    .map(column -> Condition.of(column, filter))
-                    .ifPresent(conditions::add);
+        int named = 0;
+ for (ColumnFilter filter : filters) {
+            Condition condition = conditionOf(known, filter);
+            if (condition != null) {
+                conditions.add(condition.hashes().length > 0 ? named++ : conditions.size(), condition);
+            }
         }
-        conditions.sort(Comparator.comparing(condition -> condition.hashes().length == 0));
         usesEveryFilter = conditions.size() == filters.size();
         this.columns = columns;
         this.output = new BatchBuilder(columns);
         this.batches = batches;
+    }
+
+    private static @Nullable Condition conditionOf(List<Column> known, ColumnFilter filter) {
+        for (Column column : known) {
+            if (column.fieldId() == filter.fieldId()) {
+                return Condition.of(column, filter);
+            }
+        }
+        return null;
     }
 
     /** The least value of a time column that is not below a retention floor. */
@@ -105,6 +113,18 @@ public final class RowFilter {
         return hashesOf(fieldId).length > 0;
     }
 
+    /** The first column of which a filter names values, if there is one. */
+    public @Nullable Column namedColumn() {
+        return conditions.isEmpty() || conditions.getFirst().hashes().length == 0
+                ? null
+                : conditions.getFirst().column();
+    }
+
+    /** From a row on, in steps of 1 or -1, the first in which that column may have such a value, or else one past the end. */
+    public int nextNamed(Values named, int fromRow, int step) {
+        return conditions.getFirst().next(named, fromRow, step);
+    }
+
     /** Whether rows may meet the filters, given the extent of each field ID. */
     public boolean mayMatch(IntFunction<Extent> extents) {
         for (Condition condition : conditions) {
@@ -126,11 +146,12 @@ public final class RowFilter {
     }
 
     long[] hashesOf(int fieldId) {
-        return conditions.stream()
-                .filter(condition -> condition.column().fieldId() == fieldId)
-                .map(Condition::hashes)
-                .findFirst()
-                .orElse(new long[0]);
+        for (Condition condition : conditions) {
+            if (condition.column().fieldId() == fieldId) {
+                return condition.hashes();
+            }
+        }
+        return new long[0];
     }
 
     /**
@@ -311,7 +332,10 @@ public final class RowFilter {
 
     private <E extends Exception> void take(Columns<E> source, int count) throws E {
         if (groups == null) {
-            for (int index = 0; index < columns.size(); index++) {
+            // The last condition's column is probably still loaded.
+            int start = conditions.isEmpty() ? 0 : Math.max(0, columns.indexOf(conditions.getLast().column()));
+            for (int done = 0; done < columns.size(); done++) {
+                int index = (start + done) % columns.size();
                 source.load(columns.get(index)).copyTo(output.column(index), selected, count);
             }
             sendIfFull();

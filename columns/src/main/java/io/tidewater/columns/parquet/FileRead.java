@@ -1,5 +1,7 @@
 package io.tidewater.columns.parquet;
 
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.schema.Column;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
@@ -67,12 +69,39 @@ public final class FileRead {
                 for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
                     check.run();
                     PageRun run = whole.withPages(from, Math.min(whole.to(), from + MAX_RUN_PAGES));
-                    filter.add(run.rowCount(), (fieldId, into) -> decoder.read(run, fieldId, into), only);
+                    read(run, decoder);
                 }
             }
         } finally {
             file.release();
         }
+    }
+
+    /** A key's rows lie side by side, so its other columns are decoded only from the first of them to the last. */
+    private void read(PageRun run, PageDecoder decoder) throws IOException {
+        Column named = filter.namedColumn();
+        if (named == null) {
+            filter.add(run.rowCount(), (fieldId, into) -> decoder.read(run, fieldId, into), only);
+            return;
+        }
+        Values keys = decoder.searched.reset(named.type());
+        decoder.read(run, named.fieldId(), keys);
+        int first = filter.nextNamed(keys, 0, 1);
+        if (first == keys.size) {
+            return;
+        }
+        int fromRow = run.startAtOrBefore(first);
+        int toRow = filter.nextNamed(keys, keys.size - 1, -1) + 1;
+        filter.add(
+                toRow - fromRow,
+                (fieldId, into) -> {
+                    if (fieldId == named.fieldId() && into.type.equals(keys.type)) {
+                        into.add(keys, fromRow, toRow);
+                    } else {
+                        decoder.read(run, fromRow, toRow, fieldId, into);
+                    }
+                },
+                only);
     }
 
     private void addPages(PageRun group, List<PageRun> found) {

@@ -48,17 +48,17 @@ final class Packing {
         return least;
     }
 
-    static void readDeltas(Bytes in, boolean narrow, long[] values, int from) {
-        if (in.readVarint() != BLOCK || in.readVarint() != MINIBLOCKS) {
+    /** Passes over some values, and reads the next into {@code values[from..to)}. */
+    static void readDeltas(Bytes in, boolean narrow, int skipped, long[] values, int from, int to) {
+        if (in.readVarint() != BLOCK || in.readVarint() != MINIBLOCKS || in.readVarint() < skipped + to - from) {
             throw new IllegalStateException("A page has delta blocks of a foreign size");
         }
-        int to = from + (int) in.readVarint();
         long value = in.readSignedVarint();
-        if (from < to) {
+        if (skipped == 0 && from < to) {
             values[from] = value;
         }
         int wrap = narrow ? 32 : 0;
-        for (int start = from + 1; start < to; ) {
+        for (int start = from - skipped + 1; start < to; ) {
             long least = in.readSignedVarint();
             int widths = in.readInt();
             for (int miniblock = 0; miniblock < MINIBLOCKS && start < to; miniblock++, start += MINIBLOCK) {
@@ -66,7 +66,11 @@ final class Packing {
                 long mask = width == 64 ? -1 : (1L << width) - 1;
                 byte[] bytes = in.array;
                 int base = in.at;
-                for (int index = start, end = Math.min(to, start + MINIBLOCK), bit = 0; index < end; index++) {
+                int passed = Math.clamp(from - start, 0, MINIBLOCK);
+                value += least * passed + sumOf(bytes, base, width, passed);
+                for (int index = start + passed, end = Math.min(to, start + MINIBLOCK), bit = passed * width;
+                        index < end;
+                        index++) {
                     value += least + ((long) Bytes.LONG.get(bytes, base + (bit >>> 3)) >>> (bit & 7) & mask);
                     values[index] = value << wrap >> wrap;
                     bit += width;
@@ -74,6 +78,15 @@ final class Packing {
                 in.at += width * MINIBLOCK / 8;
             }
         }
+    }
+
+    private static long sumOf(byte[] bytes, int base, int width, int count) {
+        long mask = width == 64 ? -1 : (1L << width) - 1;
+        long sum = 0;
+        for (int bit = 0, end = width * count; bit < end; bit += width) {
+            sum += (long) Bytes.LONG.get(bytes, base + (bit >>> 3)) >>> (bit & 7) & mask;
+        }
+        return sum;
     }
 
     /** The RLE and bit-packing hybrid, as a single bit-packed run. */
@@ -87,19 +100,19 @@ final class Packing {
         out.at = end;
     }
 
-    /** Reads a run that {@link #writeRun} wrote. */
-    static void readRun(Bytes in, int width, long[] values, int from, int to) {
+    /** Reads a part of a run that {@link #writeRun} wrote. */
+    static void readRun(Bytes in, int width, int skipped, long[] values, int from, int to) {
         int groups = (int) (in.readVarint() >>> 1);
-        unpack(in, width, values, from, to);
+        unpack(in, width, skipped, values, from, to);
         in.at += groups * width;
     }
 
     /** Leaves the cursor where it is. */
-    static void unpack(Bytes in, int width, long[] values, int from, int to) {
+    static void unpack(Bytes in, int width, int skipped, long[] values, int from, int to) {
         long mask = (1L << width) - 1;
         byte[] bytes = in.array;
         int base = in.at;
-        for (int index = from, bit = 0; index < to; index++, bit += width) {
+        for (int index = from, bit = skipped * width; index < to; index++, bit += width) {
             values[index] = (long) Bytes.LONG.get(bytes, base + (bit >>> 3)) >>> (bit & 7) & mask;
         }
     }

@@ -1,5 +1,6 @@
 package io.tidewater.columns.parquet;
 
+import org.apache.parquet.format.Encoding;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.columns.vector.Bytes;
@@ -24,7 +25,10 @@ final class PageDecoder implements AutoCloseable {
 
     private final Bytes stored = new Bytes();
     private final Bytes inflated = new Bytes();
-    private @Nullable ZstdDecompressCtx zstd;
+    /** For a reader's own use, until it closes this. */
+ final Values searched = new Values(true);
+
+ private @Nullable ZstdDecompressCtx zstd;
     private long[] dictionary = new long[0];
 
     private PageDecoder() {}
@@ -40,11 +44,26 @@ final class PageDecoder implements AutoCloseable {
         read(run, fieldId, out, () -> {});
     }
 
+    /** The same for some of their rows, which must start where {@link PageRun#startAtOrBefore} says. */
+    void read(PageRun run, int fromRow, int toRow, int fieldId, Values out) throws IOException {
+        int[] firstRows = run.pages().firstRows();
+        int base = firstRows[run.from()];
+        PageRun part = run.withPages(run.pageOf(fromRow), run.pageOf(toRow - 1) + 1);
+        read(part, base + fromRow, base + toRow, fieldId, out, () -> {});
+    }
+
     /** {@code afterPage} may take the values that have been added, but must leave their heap. */
     void read(PageRun run, int fieldId, Values out, Runnable afterPage) throws IOException {
+        int[] firstRows = run.pages().firstRows();
+        read(run, firstRows[run.from()], firstRows[run.to()], fieldId, out, afterPage);
+    }
+
+    /** The rows count from the start of the row group. */
+    private void read(PageRun run, int fromRow, int toRow, int fieldId, Values out, Runnable afterPage)
+            throws IOException {
         int index = run.footer().indexOf(fieldId);
         if (index < 0) {
-            out.addNulls(run.rowCount());
+            out.addNulls(toRow - fromRow);
             return;
         }
         Column column = run.footer().columns.get(index);
@@ -52,27 +71,26 @@ final class PageDecoder implements AutoCloseable {
         boolean compressed = chunk.compressed();
         if (run.dictionaryOf(index).length() > 0) {
             run.file().read(run.dictionaryOf(index), stored);
-            PageHeader header = readHeader();
-            verify(header.isSetDictionary_page_header());
-            int count = header.getDictionary_page_header().getNum_values();
-            verify(count >= 0 && count <= Dictionary.MAX_ENTRIES);
+            PageHead header = PageHead.read(stored);
+ int count = header.valueCount();
+ verify(header.isDictionary() && count >= 0 && count <= Dictionary.MAX_ENTRIES);
             dictionary = dictionary.length < count ? new long[count] : dictionary;
             Bytes entries = body(header, compressed);
-            int end = entries.at + header.getUncompressed_page_size();
-            Plain.read(entries, column.type(), out.heap, dictionary, 0, count);
+            int end = entries.at + header.plainBytes(); Plain.read(entries, column.type(), 0, out.heap, dictionary, 0, count);
             verify(entries.at == end);
         }
         run.file().read(run.dataOf(index), stored);
         for (int page = run.from(); page < run.to(); page++) {
-            PageHeader header = readHeader();
-            int next = stored.at + header.getCompressed_page_size();
-            // No checksum covers a page's header, so what it says is checked against what is known.
-            DataPageHeader data = header.getData_page_header();
-            verify(data != null
-                    && data.getNum_values() == run.pages().rows(page)
-                    && data.getEncoding() == chunk.encoding());
+            PageHead header = PageHead.read(stored);
+            int next = stored.at + header.storedBytes();
+            int rows = run.pages().rows(page);
+            verify(!header.isDictionary()
+                    && header.valueCount() == rows
+                    && header.encoding() == chunk.encoding().getValue());
             int first = out.size;
-            decode(body(header, compressed), header.getData_page_header(), column, out);
+            int start = run.pages().firstRows()[page];
+            int skipped = Math.max(0, fromRow - start);
+            decode(body(header, compressed), chunk.encoding(), column, skipped, Math.min(rows, toRow - start), out);
             out.convert(column.type(), first);
             stored.at = next;
             afterPage.run();
@@ -81,7 +99,7 @@ final class PageDecoder implements AutoCloseable {
 
     @Override
     public void close() {
-        boolean isKept = stored.array.length + inflated.array.length <= MAX_IDLE_BYTES && IDLE.offer(this);
+        boolean isKept = stored.array.length + inflated.array.length + searched.heap.array.length <= MAX_IDLE_BYTES && IDLE.offer(this);
         if (!isKept && zstd != null) {
             zstd.close();
         }
@@ -93,65 +111,62 @@ final class PageDecoder implements AutoCloseable {
         }
     }
 
-    private PageHeader readHeader() throws IOException {
-        ByteArrayInputStream in = new ByteArrayInputStream(stored.array, stored.at, stored.array.length - stored.at);
-        try {
-            PageHeader header = Util.readPageHeader(in);
-            stored.at = stored.array.length - in.available();
-            return header;
-        } catch (RuntimeException e) {
-            throw new IOException("A page's header is damaged", e);
-        }
-    }
-
-    private Bytes body(PageHeader header, boolean compressed) throws IOException {
-        verify(header.getCrc() == Bytes.checksum(stored.array, stored.at, header.getCompressed_page_size()));
+    private Bytes body(PageHead header, boolean compressed) throws IOException {
+        verify(header.checksum() == Bytes.checksum(stored.array, stored.at, header.storedBytes()));
         if (!compressed) {
             return stored;
         }
         if (zstd == null) {
             zstd = new ZstdDecompressCtx();
         }
-        int length = header.getUncompressed_page_size();
-        verify(length == Zstd.getFrameContentSize(stored.array, stored.at, header.getCompressed_page_size()));
+        int length = header.plainBytes();
+        verify(length == Zstd.getFrameContentSize(stored.array, stored.at, header.storedBytes()));
         inflated.at = 0;
         inflated.reserve(length);
-        zstd.decompressByteArray(inflated.array, 0, length, stored.array, stored.at, header.getCompressed_page_size());
+        zstd.decompressByteArray(inflated.array, 0, length, stored.array, stored.at, header.storedBytes());
         return inflated;
     }
 
-    private void decode(Bytes in, DataPageHeader header, Column column, Values out) {
-        int rows = header.getNum_values();
+    private void decode(Bytes in, Encoding encoding, Column column, int fromRow, int toRow, Values out) {
+        int rows = toRow - fromRow;
         int first = out.grow(rows);
+        int skipped = fromRow;
         int count = rows;
         int levels = 0;
         if (column.nullable()) {
             int length = in.readInt();
             int end = in.at + length;
             if ((in.readVarint() & 1) == 1) {
-                levels = in.at;
-                count = 0;
-                for (int at = levels; at < end; at++) {
-                    count += Integer.bitCount(in.array[at] & 0xFF);
-                }
+                skipped = countBits(in.array, in.at, fromRow);
+                levels = in.at + fromRow / Byte.SIZE;
+                count = countBits(in.array, levels, rows);
             }
             in.at = end;
         }
         long[] words = out.words;
-        switch (header.getEncoding()) {
+        switch (encoding) {
             case DELTA_BINARY_PACKED ->
-                Packing.readDeltas(in, Storage.physical(column.type()) == Type.INT32, words, first);
+                Packing.readDeltas(in, Storage.physical(column.type()) == Type.INT32, skipped, words, first, first + count);
             case RLE_DICTIONARY -> {
-                Packing.readRun(in, in.array[in.at++], words, first, first + count);
+                Packing.readRun(in, in.array[in.at++], skipped, words, first, first + count);
                 for (int row = first; row < first + count; row++) {
                     words[row] = dictionary[(int) words[row]];
                 }
             }
-            default -> Plain.read(in, column.type(), out.heap, words, first, first + count);
+            default -> Plain.read(in, column.type(), skipped, out.heap, words, first, first + count);
         }
         if (count < rows) {
             spread(in.array, levels, first, count, out);
         }
+    }
+
+    private static int countBits(byte[] bytes, int at, int bitCount) {
+        int count = 0;
+        for (int done = 0; done < bitCount; done += Long.SIZE) {
+            long word = (long) Bytes.LONG.get(bytes, at + done / Byte.SIZE);
+            count += Long.bitCount(word << Math.max(0, Long.SIZE - (bitCount - done)));
+        }
+        return count;
     }
 
     /** Moves the values apart, from the last one back, to make room for the nulls. */

@@ -1,5 +1,6 @@
 package io.tidewater.columns.parquet;
 
+import java.util.Arrays;
 import io.tidewater.columns.vector.Extent;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.util.ArrayList;
@@ -22,6 +23,18 @@ record PageRun(FileSource file, Footer footer, Footer.Group group, Footer.Pages 
 
     int rowCount() {
         return pages.firstRows()[to] - pages.firstRows()[from];
+    }
+
+    /** The page that has a row, which counts from the start of this run. */
+    int pageOf(int row) {
+        int found = Arrays.binarySearch(pages.firstRows(), from, to, pages.firstRows()[from] + row);
+        return found >= 0 ? found : ~found - 1;
+    }
+
+    /** The nearest row at which decoding can start: one whose definition level starts a byte. */
+    int startAtOrBefore(int row) {
+        int inPage = pages.firstRows()[from] + row - pages.firstRows()[pageOf(row)];
+        return row - inPage % Byte.SIZE;
     }
 
     PageRun withPages(int newFrom, int newTo) {

@@ -226,6 +226,21 @@ public final class Values {
         convert(source.type(), first);
     }
 
+    /** Adds some rows of a column of the same type. */
+    public void add(Values source, int fromRow, int toRow) {
+        int first = grow(toRow - fromRow);
+        System.arraycopy(source.words, fromRow, words, first, toRow - fromRow);
+        if (source.hasNulls) {
+            System.arraycopy(source.nulls, fromRow, nulls, first, toRow - fromRow);
+            hasNulls = true;
+        }
+        for (int row = first; isBinary(type) && row < size; row++) {
+            long span = words[row];
+            words[row] = nulls[row] ? 0 : span(heap.at, lengthOf(span));
+            heap.write(source.heap.array, offsetOf(span), lengthOf(span));
+        }
+    }
+
     private int[] readInts(ColumnVector source, long offset, int count) {
         if (ints.length < count) {
             ints = new int[count];

@@ -1,5 +1,8 @@
 package io.tidewater.columns.parquet;
 
+import java.time.LocalDate;
+import java.util.stream.IntStream;
+import java.util.Arrays;
 import static io.tidewater.core.schema.ColumnType.BIGINT;
 import static io.tidewater.core.schema.ColumnType.BLOB;
 import static io.tidewater.core.schema.ColumnType.BOOLEAN;
@@ -207,6 +210,48 @@ class TableFilesTest {
         filter.flush();
         assertThat(Results.rowsOf(partials)).isNotEmpty().hasSameSizeAs(expected);
         assertThat(new HashSet<>(Results.rowsOf(partials))).isEqualTo(new HashSet<>(expected));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3, 60", "2, 3, 2000", "3, 5, 40", "4, 5, 9000", "5, 6, 300", "6, 7, 7", "7, 3, 5", "8, 3, 300"})
+    void aLookupDecodesTheRightPartOfEveryColumn(int seed, int keyFieldId, int distinct) throws IOException {
+        List<HotBatch> hot = new ArrayList<>();
+        for (int partition = 0; partition < 6; partition++) {
+            hot.addAll(SampleRows.batches(SampleRows.random(10 * seed + partition), NEW, partition, 2_500, distinct));
+        }
+        Path path = seal(SampleRows.table(6, 4, keyFieldId, OLD, NEW), hot).path();
+        int found = 0;
+        for (int number = 0; number < 24; number++) {
+            List<Object> keys = IntStream.of(number, number % 4 == 0 ? number + 1 : number)
+                    .mapToObj(key -> switch (SampleRows.value(column(keyFieldId).type(), key)) {
+                        case LocalDate day -> day.toEpochDay();
+                        case java.util.UUID id -> id.toString();
+                        case Object other -> (Object) other;
+                    })
+                    .toList();
+            List<ColumnFilter> filters = List.of(new ColumnFilter(keyFieldId, null, null, keys));
+            List<ColumnBatch> ofFile = new ArrayList<>();
+            List<ColumnBatch> ofHot = new ArrayList<>();
+            RowFilter fromFile = new RowFilter(ALL, filters, ALL, ofFile::add);
+            RowFilter fromHot = new RowFilter(ALL, filters, ALL, ofHot::add);
+            try (FileSource file = new FileSource(path)) {
+                new FileRead(file, Footer.read(file), fromFile, null).run(() -> {});
+            }
+            fromHot.addAll(hot, () -> {});
+            fromFile.flush();
+            fromHot.flush();
+
+            assertThat(spelled(ofFile)).isEqualTo(spelled(ofHot));
+            found += spelled(ofFile).size();
+        }
+        assertThat(found).isPositive();
+    }
+
+    private static List<String> spelled(List<ColumnBatch> batches) {
+        return Results.rowsOf(batches).stream()
+                .map(row -> Arrays.deepToString(row.toArray()))
+                .sorted()
+                .toList();
     }
 
     @Test
