@@ -36,7 +36,7 @@ final class ReadPace {
     private long medianNanos = MAX_PATIENCE_NANOS;
     private long windowNanos;
     private int credit = SPARE_COPIES * ANSWERS_FOR_A_COPY;
- private int reads;
+    private int reads;
     private long readsPerSecond;
 
     ReadPace(long nowNanos) {
@@ -57,7 +57,7 @@ final class ReadPace {
 
     /** Equal steps up and down lead to the median, which a stall's late answers hardly move. */
     void answered(long tookNanos) {
- credit = Math.min(credit + 1, SPARE_COPIES * ANSWERS_FOR_A_COPY);
+        credit = Math.min(credit + 1, SPARE_COPIES * ANSWERS_FOR_A_COPY);
         long stepNanos = Long.signum(tookNanos - medianNanos) * (medianNanos / 16);
         medianNanos = Math.clamp(medianNanos + stepNanos, MIN_MEDIAN_NANOS, MAX_PATIENCE_NANOS);
     }

@@ -1,6 +1,5 @@
 package io.tidewater.derived;
 
-import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
@@ -12,6 +11,7 @@ import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.Slabs;
 import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.PieceServer;
 import io.tidewater.derived.store.Listing;
 import io.tidewater.derived.store.Manifests;
@@ -83,7 +83,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                         () -> slabs.trim() ? 0 : Task.SLEEP)
                 .atMostEvery(TRIM_MILLIS);
         this.reader = new PieceReader(parts, this::find);
- this.route = new PieceRoute(parts, this::find, shared.saved());
+        this.route = new PieceRoute(parts, this::find, shared.saved());
         long deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
         this.sweeper = new Sweeper(parts.cluster(), new Listing(parts.store()), this::isDefined, deleteAfterMillis);
         this.sweeping =
@@ -114,7 +114,9 @@ public final class StageService implements DerivedStages, AutoCloseable {
         return reader;
     }
 
- public PieceRoute route() { return route; }
+    public PieceRoute route() {
+        return route;
+    }
 
     @Override
     public @Nullable Progress progress(long tableId, long stageId) {

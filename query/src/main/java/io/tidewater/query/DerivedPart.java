@@ -1,9 +1,9 @@
 package io.tidewater.query;
 
-import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.StageService;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.derived.search.IndexKind;
 import io.tidewater.derived.search.IndexReads;
@@ -53,9 +53,11 @@ final class DerivedPart implements AutoCloseable {
         return new IndexReads(engine, stages.reader(), stages.route(), raw);
     }
 
-    PieceRoute route() { return stages.route(); }
+    PieceRoute route() {
+        return stages.route();
+    }
 
- DerivedStages stages() {
+    DerivedStages stages() {
         return stages;
     }
 

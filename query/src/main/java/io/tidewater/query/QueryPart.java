@@ -1,17 +1,15 @@
 package io.tidewater.query;
 
-import io.tidewater.sql.run.TripReads;
-import io.tidewater.scan.coordinator.ScanRoute;
-import io.tidewater.scan.trip.TripServer;
-import io.tidewater.scan.trip.Trips;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.reads.MirroredReads;
 import io.tidewater.reads.mirror.Sources;
-import io.tidewater.scan.Scans;
 import io.tidewater.scan.coordinator.RepeatedRollups;
+import io.tidewater.scan.coordinator.ScanRoute;
 import io.tidewater.scan.coordinator.ScanService;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.EnginePart;
+import io.tidewater.scan.trip.TripServer;
+import io.tidewater.scan.trip.Trips;
 import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
@@ -31,6 +29,7 @@ import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Coordinator;
 import io.tidewater.sql.run.Readers;
+import io.tidewater.sql.run.TripReads;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,12 +44,18 @@ public final class QueryPart implements AutoCloseable {
     private final DerivedPart derived;
     private final Coordinator coordinator;
     private final MirroredReads mirrored;
- private final ShortReads shortReads;
- private final List<TripServer<?, ?>> tripServers;
+    private final ShortReads shortReads;
+    private final List<TripServer<?, ?>> tripServers;
 
-    private QueryPart(ScanService scans, DerivedPart derived, Coordinator coordinator, MirroredReads mirrored, TripReads byTrips, List<TripServer<?, ?>> tripServers) {
- this.shortReads = mirrored.orElse(byTrips);
- this.tripServers = tripServers;
+    private QueryPart(
+            ScanService scans,
+            DerivedPart derived,
+            Coordinator coordinator,
+            MirroredReads mirrored,
+            TripReads byTrips,
+            List<TripServer<?, ?>> tripServers) {
+        this.shortReads = mirrored.orElse(byTrips);
+        this.tripServers = tripServers;
         this.mirrored = mirrored;
         this.scans = scans;
         this.derived = derived;
@@ -81,13 +86,15 @@ public final class QueryPart implements AutoCloseable {
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);
         ScanRoute scanRoute = new ScanRoute(node.nodeId(), cluster, catalog, remembering, worker);
- return new QueryPart(
+        return new QueryPart(
                 scans,
                 derived,
                 coordinator,
                 new MirroredReads(new Sources(node, cluster, logs, hotTier, readers, views), coordinator, engine),
- new TripReads(node.metrics(), coordinator, readers, scanRoute, new Trips(node, cluster)),
- List.of(new TripServer<>(node, cluster, logs, scanRoute), new TripServer<>(node, cluster, logs, derived.route())));
+                new TripReads(node.metrics(), coordinator, readers, scanRoute, new Trips(node, cluster)),
+                List.of(
+                        new TripServer<>(node, cluster, logs, scanRoute),
+                        new TripServer<>(node, cluster, logs, derived.route())));
     }
 
     public SqlService sql() {
@@ -105,7 +112,7 @@ public final class QueryPart implements AutoCloseable {
     @Override
     public void close() {
         mirrored.close();
- tripServers.forEach(TripServer::close);
+        tripServers.forEach(TripServer::close);
         coordinator.close();
         derived.close();
         scans.close();

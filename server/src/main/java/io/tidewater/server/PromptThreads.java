@@ -31,8 +31,8 @@ public final class PromptThreads {
     private static final Logger LOG = LoggerFactory.getLogger(PromptThreads.class);
 
     private static final Path THREADS = Path.of("/proc/self/task");
-    private static final Pattern PROMPT =
-            Pattern.compile("(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
+    private static final Pattern PROMPT = Pattern.compile(
+            "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 

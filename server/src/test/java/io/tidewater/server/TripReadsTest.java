@@ -1,29 +1,29 @@
 package io.tidewater.server;
 
-import java.io.IOException;
-import io.tidewater.core.Token;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
-import io.tidewater.client.TidewaterClient;
-import java.util.function.IntFunction;
-import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.concurrent.CompletableFuture;
-import java.time.LocalDateTime;
-import org.junit.jupiter.api.AfterAll;
-import java.time.ZoneOffset;
-import java.util.regex.Pattern;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.regex.Matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.client.Query;
 import io.tidewater.client.QueryResult;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Token;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Each read that goes by a trip is compared with the general path's answer at the same cut, while rows keep coming. The
@@ -59,7 +59,8 @@ class TripReadsTest {
         client.whenReached("durable", List.of(write.get())).join();
         List<IntFunction<Query>> reads = List.of(
                 n -> Query.of("(SELECT * FROM kinds WHERE k = $1 AND ts >= $2)", "it's " + n, START),
-                n -> Query.of("(SELECT _position, wh FROM kinds WHERE k IN ('it''s %d', 'it''s 3', 'no'))".formatted(n)),
+                n -> Query.of(
+                        "(SELECT _position, wh FROM kinds WHERE k IN ('it''s %d', 'it''s 3', 'no'))".formatted(n)),
                 n -> Query.of("(SELECT ts, id FROM kinds WHERE k = $1 ORDER BY ts DESC, id LIMIT 2)", "it's " + n),
                 n -> Query.of("(SELECT count(*), sum(wh) FROM kinds WHERE k = $1)", "it's " + n),
                 n -> Query.of(
@@ -69,7 +70,8 @@ class TripReadsTest {
                 _ -> Query.of("(SELECT minute, sum(n) FROM kinds_v GROUP BY 1)"),
                 n -> Query.of("(SELECT count(*), sum(wh) FROM kinds WHERE matches(note, $1))", "word" + n % 5),
                 n -> Query.of("(SELECT id FROM kinds WHERE matches(note, 'word%d') AND wh > 5)".formatted(n % 5)),
-                n -> Query.of("(SELECT id FROM kinds WHERE matches(note, $1) ORDER BY id DESC LIMIT 3)", "word" + n % 5));
+                n -> Query.of(
+                        "(SELECT id FROM kinds WHERE matches(note, $1) ORDER BY id DESC LIMIT 3)", "word" + n % 5));
         reads.forEach(read -> compareUntilCarried(read, write));
     }
 
@@ -104,8 +106,8 @@ class TripReadsTest {
         client.query("ALTER TABLE changing ADD COLUMN extra INTEGER");
         assertThat(client.query(read.apply(1)).columns().getLast().name()).isEqualTo("extra");
         client.query("ALTER TABLE changing SET (retention = '1h')");
-        InProcessCluster.eventually(() -> rowsOf(client.query("SELECT id FROM changing WHERE id < 0"))
-                .isEmpty());
+        InProcessCluster.eventually(() ->
+                rowsOf(client.query("SELECT id FROM changing WHERE id < 0")).isEmpty());
         compareUntilCarried(read, write);
         compareUntilCarried(_ -> Query.of("(SELECT count(*) FROM changing WHERE ts >= $1)", START), write);
         compareUntilCarried(n -> Query.of("(SELECT n FROM changing_v WHERE k = $1 AND minute >= $2)", n, START), write);
@@ -130,12 +132,10 @@ class TripReadsTest {
 
     private Token write(String table, String key) {
         written += 40;
-        return client.query(
-                        """
+        return client.query("""
                         INSERT INTO %s (id, k, ts, wh, note)
                         SELECT i, %s, $1::TIMESTAMP + to_seconds(i * 7 %% 180), nullif(i %% 11, 4), 'a word' || (i %% 5)
-                        FROM range(%d, %d) r(i)""".formatted(table, key, written - 40, written),
-                        START)
+                        FROM range(%d, %d) r(i)""".formatted(table, key, written - 40, written), START)
                 .write()
                 .orElseThrow()
                 .token();
@@ -165,7 +165,8 @@ class TripReadsTest {
         long sum = 0;
         for (int node = 0; node < InProcessCluster.NODES; node++) {
             String page = cluster.send(cluster.request(node, "/metrics")).text();
-            Matcher line = Pattern.compile("(?m)^tidewater_%s (.+)$".formatted(metric)).matcher(page);
+            Matcher line =
+                    Pattern.compile("(?m)^tidewater_%s (.+)$".formatted(metric)).matcher(page);
             sum += line.find() ? (long) Double.parseDouble(line.group(1)) : 0;
         }
         return sum;

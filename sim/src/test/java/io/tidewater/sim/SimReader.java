@@ -1,7 +1,5 @@
 package io.tidewater.sim;
 
-import io.tidewater.lake.testing.Row;
-import io.tidewater.lake.format.Root;
 import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.core.Cut;
@@ -9,6 +7,8 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.Level;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.lake.format.Root;
+import io.tidewater.lake.testing.Row;
 import io.tidewater.log.sim.Promises.Invariant;
 import io.tidewater.log.sim.Promises.Receipt;
 import io.tidewater.log.sim.Requests;
@@ -80,10 +80,16 @@ final class SimReader {
             generalPath.run();
             return;
         }
-        new SimTrip(world, state, version, (cut, rows) -> {
-                    note(cut, floor, replicated);
-                    check(PositionRanges.upTo(cut.positions()), rows);
-                }, generalPath).start();
+        new SimTrip(
+                        world,
+                        state,
+                        version,
+                        (cut, rows) -> {
+                            note(cut, floor, replicated);
+                            check(PositionRanges.upTo(cut.positions()), rows);
+                        },
+                        generalPath)
+                .start();
     }
 
     private void awaitToken(long[] floor, Receipt receipt) {
@@ -128,11 +134,11 @@ final class SimReader {
             return;
         }
         Cut cut = new Cut(TABLE, positions, 1, Floors.NONE);
- note(cut, floor, token);
- scan(cut);
- }
+        note(cut, floor, token);
+        scan(cut);
+    }
 
- private void note(Cut cut, long[] floor, Receipt token) {
+    private void note(Cut cut, long[] floor, Receipt token) {
         Invariant.WATERMARKS_NEVER_GO_BACK.require(
                 cut.covers(floor), () -> cut + " came after " + Arrays.toString(floor));
         Invariant.TOKENS_NAME_THEIR_ROWS.require(
@@ -149,15 +155,15 @@ final class SimReader {
                 : cut.min(scheduler.oneOf(cuts).positions());
         PositionRanges ranges = PositionRanges.between(after, cut.positions());
         new SimScan(world, coordinator, cut, whole ? null : ranges, rows -> check(ranges, rows)).start();
- }
+    }
 
- private void check(PositionRanges ranges, List<Row> rows) {
- Digest read = Digest.of(rows);
-                    Digest written = Digest.written(world.promises, ranges);
-                    Invariant.TOKENS_NAME_THEIR_ROWS.require(
-                            read.equals(written), () -> "A query of %s read %s of %s".formatted(ranges, read, written));
-                    answeredQueries++;
-                    scheduler.after(scheduler.between(1, 200), this::query);
+    private void check(PositionRanges ranges, List<Row> rows) {
+        Digest read = Digest.of(rows);
+        Digest written = Digest.written(world.promises, ranges);
+        Invariant.TOKENS_NAME_THEIR_ROWS.require(
+                read.equals(written), () -> "A query of %s read %s of %s".formatted(ranges, read, written));
+        answeredQueries++;
+        scheduler.after(scheduler.between(1, 200), this::query);
     }
 
     /** By the coordinator's own state, which may be old. While it has none, any node is asked. */

@@ -1,33 +1,34 @@
 package io.tidewater.sim;
 
-import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.TreeMap;
-import io.tidewater.scan.trip.TripProtocol;
-import java.util.Collections;
-import io.tidewater.spi.lake.DataFile;
-import io.tidewater.log.protocol.LogNode;
-import java.util.ArrayList;
-import io.tidewater.core.Cut;
-import java.util.List;
-import io.tidewater.spi.cluster.ClusterState;
-import java.util.function.Function;
-import java.util.Optional;
-import io.tidewater.core.Floors;
-import java.util.Arrays;
-import io.tidewater.spi.log.HotRows;
-import io.tidewater.core.PositionRanges;
-import java.util.function.Consumer;
-import io.tidewater.scan.trip.Itinerary;
 import static io.tidewater.log.sim.World.TABLE;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Floors;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Row;
+import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.sim.Requests;
 import io.tidewater.log.sim.Scheduler;
 import io.tidewater.log.sim.World;
-import io.tidewater.lake.format.Root;
+import io.tidewater.scan.trip.Itinerary;
 import io.tidewater.scan.trip.Leaders;
+import io.tidewater.scan.trip.TripProtocol;
 import io.tidewater.scan.trip.TripProtocol.Answer;
 import io.tidewater.scan.trip.TripProtocol.Stop;
+import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.log.HotRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Takes one read along the real {@link Itinerary}, from whichever version and placement its coordinator has heard of. */
 final class SimTrip {
@@ -56,7 +57,9 @@ final class SimTrip {
 
     void start() {
         lake.pins.add(version);
-        itinerary.stops().forEach((node, stop) -> ask(node, this::proved, proved -> read(node, stop, stop.through(proved))));
+        itinerary
+                .stops()
+                .forEach((node, stop) -> ask(node, this::proved, proved -> read(node, stop, stop.through(proved))));
     }
 
     private long[] proved(LogNode log) {
@@ -72,7 +75,8 @@ final class SimTrip {
         PositionRanges fresh = stop.fresh(through);
         Function<LogNode, Optional<List<Row>>> hot = log -> {
             try (HotRows pinned = log.reader().pin(TABLE, fresh, Long.MAX_VALUE)) {
-                return Optional.of(lake.rowsOf(pinned)).filter(_ -> pinned.covered().equals(fresh));
+                return Optional.of(lake.rowsOf(pinned))
+                        .filter(_ -> pinned.covered().equals(fresh));
             }
         };
         scheduler.after(

@@ -14,16 +14,24 @@ interface Asker extends AutoCloseable {
     @Override
     default void close() throws IOException, SQLException {}
 
-    static Asker of(TidewaterClient client) {
-        return read -> {
-            QueryResult result =
-                    client.query(Query.of(read.sql(), read.params().toArray()).after(read.after()));
-            boolean counts = result.columns().size() > 2;
-            Answer answer = Answer.EMPTY;
-            for (Row row : result) {
-                answer = answer.plusRow(row.getLong(1), counts ? row.getLong(2) : 0);
+    static Asker of(TidewaterClient client, Runnable onClose) {
+        return new Asker() {
+            @Override
+            public Answer ask(Read read) {
+                QueryResult result = client.query(
+                        Query.of(read.sql(), read.params().toArray()).after(read.after()));
+                boolean counts = result.columns().size() > 2;
+                Answer answer = Answer.EMPTY;
+                for (Row row : result) {
+                    answer = answer.plusRow(row.getLong(1), counts ? row.getLong(2) : 0);
+                }
+                return answer;
             }
-            return answer;
+
+            @Override
+            public void close() {
+                onClose.run();
+            }
         };
     }
 }

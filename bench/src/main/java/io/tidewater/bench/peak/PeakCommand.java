@@ -36,6 +36,7 @@ public abstract class PeakCommand implements Callable<Integer> {
 
     private enum Way {
         NATIVE,
+        NATIVE_APART,
         LITERAL,
         HTTP,
         POSTGRES,
@@ -51,7 +52,7 @@ public abstract class PeakCommand implements Callable<Integer> {
             paramLabel = "WAY",
             arity = "1..*",
             description =
-                    "Any of native, literal, http, postgres, postgres_unnamed, postgres_simple and postgres_no_token, run in turn.")
+                    "Any of native, native_apart (a client for each reader), literal, http, postgres, postgres_unnamed, postgres_simple and postgres_no_token, run in turn.")
     private List<Way> ways = List.of();
 
     @Option(names = "--read", paramLabel = "KIND", split = ",", description = "lookup, the default, or view, or both.")
@@ -167,7 +168,13 @@ public abstract class PeakCommand implements Callable<Integer> {
         List<Row> nodes = client.query("SELECT http, native FROM system.nodes WHERE caught_up")
                 .toList();
         if (way == Way.NATIVE || way == Way.LITERAL) {
-            return _ -> Asker.of(client);
+            return _ -> Asker.of(client, () -> {});
+        }
+        if (way == Way.NATIVE_APART) {
+            return _ -> {
+                TidewaterClient own = target.newClient().threads(1).build();
+                return Asker.of(own, own::close);
+            };
         }
         if (way == Way.HTTP) {
             return reader -> new HttpAsker(

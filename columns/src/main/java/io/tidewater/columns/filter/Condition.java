@@ -1,6 +1,5 @@
 package io.tidewater.columns.filter;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.columns.vector.Extent;
@@ -9,11 +8,11 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link ColumnFilter} made ready for one column's type. No null meets it. */
@@ -26,9 +25,9 @@ sealed interface Condition {
     int narrow(Values values, int[] rows, int count);
 
     /** See {@link RowFilter#nextNamed}. */
- int next(Values values, int fromRow, int step);
+    int next(Values values, int fromRow, int step);
 
- /** The wanted values as {@link KeyIndex} knows them; empty if the condition is only a range. */
+    /** The wanted values as {@link KeyIndex} knows them; empty if the condition is only a range. */
     long[] hashes();
 
     /** Null if the filter says nothing, or its values do not suit the column. */
@@ -113,7 +112,8 @@ sealed interface Condition {
             long width = hashes[hashes.length - 1] - least;
             long[] words = values.words;
             int row = fromRow;
-            for (int size = values.size; row >= 0 && row < size && Long.compareUnsigned(words[row] - least, width) > 0; ) {
+            for (int size = values.size;
+                    row >= 0 && row < size && Long.compareUnsigned(words[row] - least, width) > 0; ) {
                 row += step;
             }
             return row;
@@ -148,7 +148,8 @@ sealed interface Condition {
     }
 
     /** @param anyOf in order */
-    record OnStrings(Column column, byte[] lower, byte @Nullable [] upper, byte[][] anyOf, long[] hashes) implements Condition {
+    record OnStrings(Column column, byte[] lower, byte @Nullable [] upper, byte[][] anyOf, long[] hashes)
+            implements Condition {
         @Override
         public boolean overlaps(Extent extent) {
             if (!(extent instanceof Extent.Strings(byte[] from, byte[] to))) {

@@ -14,7 +14,6 @@ import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +64,7 @@ public final class RowFilter {
     public RowFilter(
             List<Column> known, List<ColumnFilter> filters, List<Column> columns, Consumer<ColumnBatch> batches) {
         int named = 0;
- for (ColumnFilter filter : filters) {
+        for (ColumnFilter filter : filters) {
             Condition condition = conditionOf(known, filter);
             if (condition != null) {
                 conditions.add(condition.hashes().length > 0 ? named++ : conditions.size(), condition);
@@ -333,7 +332,9 @@ public final class RowFilter {
     private <E extends Exception> void take(Columns<E> source, int count) throws E {
         if (groups == null) {
             // The last condition's column is probably still loaded.
-            int start = conditions.isEmpty() ? 0 : Math.max(0, columns.indexOf(conditions.getLast().column()));
+            int start = conditions.isEmpty()
+                    ? 0
+                    : Math.max(0, columns.indexOf(conditions.getLast().column()));
             for (int done = 0; done < columns.size(); done++) {
                 int index = (start + done) % columns.size();
                 source.load(columns.get(index)).copyTo(output.column(index), selected, count);

@@ -1,8 +1,8 @@
 package io.tidewater.columns.parquet;
 
+import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
-import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
 import java.util.ArrayList;

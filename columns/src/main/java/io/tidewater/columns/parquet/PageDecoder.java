@@ -1,19 +1,15 @@
 package io.tidewater.columns.parquet;
 
-import org.apache.parquet.format.Encoding;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages that {@link ChunkEncoder} writes, and checks each one's CRC. It keeps its buffers for the next. */
@@ -26,9 +22,9 @@ final class PageDecoder implements AutoCloseable {
     private final Bytes stored = new Bytes();
     private final Bytes inflated = new Bytes();
     /** For a reader's own use, until it closes this. */
- final Values searched = new Values(true);
+    final Values searched = new Values(true);
 
- private @Nullable ZstdDecompressCtx zstd;
+    private @Nullable ZstdDecompressCtx zstd;
     private long[] dictionary = new long[0];
 
     private PageDecoder() {}
@@ -72,11 +68,12 @@ final class PageDecoder implements AutoCloseable {
         if (run.dictionaryOf(index).length() > 0) {
             run.file().read(run.dictionaryOf(index), stored);
             PageHead header = PageHead.read(stored);
- int count = header.valueCount();
- verify(header.isDictionary() && count >= 0 && count <= Dictionary.MAX_ENTRIES);
+            int count = header.valueCount();
+            verify(header.isDictionary() && count >= 0 && count <= Dictionary.MAX_ENTRIES);
             dictionary = dictionary.length < count ? new long[count] : dictionary;
             Bytes entries = body(header, compressed);
-            int end = entries.at + header.plainBytes(); Plain.read(entries, column.type(), 0, out.heap, dictionary, 0, count);
+            int end = entries.at + header.plainBytes();
+            Plain.read(entries, column.type(), 0, out.heap, dictionary, 0, count);
             verify(entries.at == end);
         }
         run.file().read(run.dataOf(index), stored);
@@ -99,7 +96,8 @@ final class PageDecoder implements AutoCloseable {
 
     @Override
     public void close() {
-        boolean isKept = stored.array.length + inflated.array.length + searched.heap.array.length <= MAX_IDLE_BYTES && IDLE.offer(this);
+        boolean isKept = stored.array.length + inflated.array.length + searched.heap.array.length <= MAX_IDLE_BYTES
+                && IDLE.offer(this);
         if (!isKept && zstd != null) {
             zstd.close();
         }
@@ -146,7 +144,8 @@ final class PageDecoder implements AutoCloseable {
         long[] words = out.words;
         switch (encoding) {
             case DELTA_BINARY_PACKED ->
-                Packing.readDeltas(in, Storage.physical(column.type()) == Type.INT32, skipped, words, first, first + count);
+                Packing.readDeltas(
+                        in, Storage.physical(column.type()) == Type.INT32, skipped, words, first, first + count);
             case RLE_DICTIONARY -> {
                 Packing.readRun(in, in.array[in.at++], skipped, words, first, first + count);
                 for (int row = first; row < first + count; row++) {

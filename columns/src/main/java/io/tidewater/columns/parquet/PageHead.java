@@ -1,9 +1,10 @@
 package io.tidewater.columns.parquet;
 
-import java.io.IOException;
-import org.apache.parquet.format.PageType;
 import io.tidewater.columns.vector.Bytes;
+import java.io.IOException;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageType;
+
 /**
  * A page's header, as {@link ChunkEncoder} writes it in Thrift's compact form: whole numbers, and one nested structure of more.
  * Parquet's own reader takes as long for one as a lookup does for the page.

@@ -1,9 +1,9 @@
 package io.tidewater.columns.parquet;
 
-import java.util.Arrays;
 import io.tidewater.columns.vector.Extent;
 import io.tidewater.spi.objects.FileCache.Piece;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The pages {@code [from, to)} of one row group. */

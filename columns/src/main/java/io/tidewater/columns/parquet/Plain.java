@@ -39,21 +39,26 @@ final class Plain {
     static void read(Bytes in, ColumnType type, int skipped, Bytes heap, long[] words, int from, int to) {
         switch (Storage.physical(type)) {
             case BOOLEAN -> Packing.unpack(in, 1, skipped, words, from, to);
-            case INT32, FLOAT -> { in.at += 4 * skipped; for (int index = from; index < to; index++) { words[index] = (int) Bytes.INT.get(in.array, in.at + 4 * (index - from));
+            case INT32, FLOAT -> {
+                in.at += 4 * skipped;
+                for (int index = from; index < to; index++) {
+                    words[index] = (int) Bytes.INT.get(in.array, in.at + 4 * (index - from));
                 }
                 in.at += 4 * (to - from);
             }
-            case INT64, DOUBLE -> { in.at += 8 * skipped; for (int index = from; index < to; index++) {
+            case INT64, DOUBLE -> {
+                in.at += 8 * skipped;
+                for (int index = from; index < to; index++) {
                     words[index] = (long) Bytes.LONG.get(in.array, in.at + 8 * (index - from));
                 }
                 in.at += 8 * (to - from);
             }
             case BYTE_ARRAY -> {
                 for (int left = skipped; left > 0; left--) {
- int length = in.readInt();
- in.at += length;
- }
- int start = in.at;
+                    int length = in.readInt();
+                    in.at += length;
+                }
+                int start = in.at;
                 for (int index = from; index < to; index++) {
                     int length = in.readInt();
                     words[index] = Values.span(heap.at + in.at - start, length);
@@ -62,7 +67,9 @@ final class Plain {
                 heap.write(in.array, start, in.at - start);
             }
             default -> {
-                int length = Storage.fixedBytes(type); in.at += length * skipped; for (int index = from; index < to; index++, in.at += length) {
+                int length = Storage.fixedBytes(type);
+                in.at += length * skipped;
+                for (int index = from; index < to; index++, in.at += length) {
                     words[index] = Values.span(heap.at, 16);
                     heap.reserve(16);
                     Arrays.fill(heap.array, heap.at, heap.at + 16 - length, (byte) (in.array[in.at] >> 7));

@@ -1,31 +1,31 @@
 package io.tidewater.derived.read;
 
-import io.tidewater.spi.node.GroupMethod;
-import io.tidewater.derived.piece.Sieve;
-import java.util.Objects;
-import io.tidewater.derived.store.Owners;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.scan.trip.Route;
-import io.tidewater.core.batch.ColumnBatch;
-import java.util.Set;
-import io.tidewater.scan.trip.TripProtocol;
-import java.util.ArrayList;
+import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
-import java.util.function.Function;
-import io.tidewater.scan.trip.Errand;
-import java.util.List;
-import io.tidewater.derived.store.Manifest;
-import io.tidewater.scan.trip.Terms;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.derived.build.Derivation;
+import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.Selection;
+import io.tidewater.derived.piece.Sieve;
+import io.tidewater.derived.store.Manifest;
+import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
-import java.util.HashMap;
-import io.tidewater.derived.node.Neighbours;
-import io.tidewater.core.Cut;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.tidewater.derived.piece.Selection;
+import io.tidewater.scan.trip.Errand;
+import io.tidewater.scan.trip.Route;
+import io.tidewater.scan.trip.Terms;
+import io.tidewater.scan.trip.TripProtocol;
 import io.tidewater.scan.trip.TripProtocol.Order;
+import io.tidewater.spi.node.GroupMethod;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Takes reads of views and indexes on trips. Their basis is the manifest, so they visit only leaders and owners of pieces. */
 public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry> {
@@ -48,9 +48,7 @@ public final class PieceRoute implements Route<PieceRoute.Shape, Manifest.Entry>
     public Errand<?, ?> errand(long storageId, Cut open, Selection selection) {
         Selection.Sought search = selection.search();
         Shape shape = new Shape(
-                new StageId(open.tableId(), storageId),
-                open.floors().highest(),
-                with(selection, new Terms(List.of())));
+                new StageId(open.tableId(), storageId), open.floors().highest(), with(selection, new Terms(List.of())));
         Terms terms = new Terms(selection.filters(), selection.rowFilters(), search == null ? "" : search.query());
         return new Errand<>(this, open, shape, terms, false);
     }

@@ -1,8 +1,5 @@
 package io.tidewater.derived.search;
 
-import io.tidewater.scan.trip.Errand;
-import java.util.Objects;
-import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
@@ -15,6 +12,7 @@ import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
@@ -22,10 +20,12 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.plan.Read;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -38,10 +38,10 @@ public final class IndexReads implements Searches {
     private final Engine engine;
     private final PieceReader pieces;
     private final PieceRoute route;
- private final RawRows raw;
+    private final RawRows raw;
 
     public IndexReads(Engine engine, PieceReader pieces, PieceRoute route, RawRows raw) {
- this.route = route;
+        this.route = route;
         this.engine = engine;
         this.pieces = pieces;
         this.raw = raw;

@@ -1,7 +1,5 @@
 package io.tidewater.derived.view;
 
-import io.tidewater.scan.trip.Errand;
-import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -13,10 +11,12 @@ import io.tidewater.derived.piece.Selection;
 import io.tidewater.derived.read.Concatenation;
 import io.tidewater.derived.read.OldRows;
 import io.tidewater.derived.read.PieceReader;
+import io.tidewater.derived.read.PieceRoute;
 import io.tidewater.derived.read.RawRows;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.ViewPlan;
@@ -30,10 +30,10 @@ public final class ViewReads implements Views {
 
     private final PieceReader pieces;
     private final PieceRoute route;
- private final RawRows raw;
+    private final RawRows raw;
 
     public ViewReads(PieceReader pieces, PieceRoute route, RawRows raw) {
- this.route = route;
+        this.route = route;
         this.pieces = pieces;
         this.raw = raw;
     }

@@ -1,6 +1,5 @@
 package io.tidewater.lake.catalog;
 
-import java.util.ArrayList;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.lake.format.FileEntry;
@@ -9,6 +8,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;

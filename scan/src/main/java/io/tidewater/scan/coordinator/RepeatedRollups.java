@@ -54,7 +54,7 @@ public final class RepeatedRollups implements Scans {
                 RollupQuestion.of(Job.of(cluster.state().table(cut.tableId()).definition(), request), rollup);
         PositionRanges all = PositionRanges.upTo(cut.positions());
         Answer earlier = earlier(question);
-        if (earlier == null ||  !earlier.isPartOf(all)) {
+        if (earlier == null || !earlier.isPartOf(all)) {
             return new Remembered(question, all, List.of(), scans.scan(request, deadline));
         }
         ScanRequest rest = new ScanRequest(

@@ -1,9 +1,9 @@
 package io.tidewater.scan.engine;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The ways in which running a query fails, wherever that happens. */
 public final class QueryErrors {

@@ -38,14 +38,10 @@ public record Job(
         boolean picksRows,
         @Nullable Removal removal,
         @Nullable Sql sql,
- @Nullable Rollup rollup,
- @Nullable Top top) {
+        @Nullable Rollup rollup,
+        @Nullable Top top) {
     /** A fragment as it travels. */
-    public record Sql(
-            String text,
-            String inputName,
-            ColumnBatch parameters,
-            Map<String, Input.Batches> broadcast) {
+    public record Sql(String text, String inputName, ColumnBatch parameters, Map<String, Input.Batches> broadcast) {
         public static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -104,7 +100,8 @@ public record Job(
 
     /** Floors below a filter on time remove nothing that it wants. Without them, kept rollups outlast each rise of the floor. */
     private static @Nullable Removal removalFor(TableDefinition table, ScanRequest request) {
-        Removal removal = Removal.of(table.timeColumn().orElse(null), request.cut().floors());
+        Removal removal =
+                Removal.of(table.timeColumn().orElse(null), request.cut().floors());
         for (ColumnFilter filter : request.filters()) {
             if (removal != null
                     && isFilteredExactly(request)

@@ -1,18 +1,19 @@
 package io.tidewater.scan.trip;
 
-import java.util.SequencedMap;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Collections;
-import java.util.function.Consumer;
-import java.util.Comparator;
-import java.util.Objects;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which of one table's waiting reads leave on the next trip. A few trips run at a time, so the busier the nodes are,
  * the more reads share each message. It does no I/O and reads no clock, and one thread owns it.
@@ -20,8 +21,6 @@ import java.util.Map;
 final class Departures<R> {
     static final int MAX_WAITING = 2_048;
     static final int MAX_READS_IN_TRIP = 64;
-
-    
 
     /** How many trips may run at once, for one company and for all. */
     record Limits(int ofCompany, int ofTable) {}
@@ -32,7 +31,7 @@ final class Departures<R> {
 
     private static final class Line<R> {
         final Deque<Waiting<R>> waiting = new ArrayDeque<>();
- final Backlog order = new Backlog();
+        final Backlog order = new Backlog();
         int running;
     }
 

@@ -1,7 +1,8 @@
 package io.tidewater.scan.trip;
 
-import java.util.List;
 import io.tidewater.core.Cut;
+import java.util.List;
+
 /**
  * One read that a trip can carry.
  *

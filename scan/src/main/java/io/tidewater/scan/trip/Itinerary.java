@@ -1,16 +1,16 @@
 package io.tidewater.scan.trip;
 
 import io.tidewater.core.batch.ColumnBatch;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.HashSet;
 import io.tidewater.scan.trip.TripProtocol.Answer;
 import io.tidewater.scan.trip.TripProtocol.Stop;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what one trip asks of each node, and whether their answers make a cut with exactly its rows. It does no I/O and

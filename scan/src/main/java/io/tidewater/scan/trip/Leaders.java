@@ -1,10 +1,11 @@
 package io.tidewater.scan.trip;
 
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import java.util.Map;
 import io.tidewater.spi.cluster.TablePlacement;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+
 /** A table's partitions by their leader, as one placement has them. */
 public record Leaders(TablePlacement placement, Map<String, int[]> partitions) {
     public static Leaders of(TablePlacement table) {

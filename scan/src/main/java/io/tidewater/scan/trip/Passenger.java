@@ -1,9 +1,10 @@
 package io.tidewater.scan.trip;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.tidewater.core.Deadline;
 import io.tidewater.scan.engine.QueryErrors;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /** A read on its way. Its answer is empty if it is left to the general path. */
 record Passenger<S, P>(Errand<S, P> errand, Deadline deadline, CompletableFuture<Optional<Fetched>> answer) {
     void decline() {

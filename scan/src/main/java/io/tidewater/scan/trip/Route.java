@@ -1,13 +1,14 @@
 package io.tidewater.scan.trip;
 
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.spi.node.GroupMethod;
 import java.util.List;
-import io.tidewater.core.Cut;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.Deadline;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One kind of read that goes by trips. Wherever a method gives null, the read is left to the general path.
  *

@@ -1,7 +1,8 @@
 package io.tidewater.scan.trip;
 
-import java.util.List;
 import io.tidewater.spi.lake.ColumnFilter;
+import java.util.List;
+
 /**
  * The values in which reads of one shape differ.
  *

@@ -1,32 +1,32 @@
 package io.tidewater.scan.trip;
 
-import java.util.Optional;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.Objects;
-import java.util.function.Consumer;
-import io.tidewater.spi.node.LateNodes;
-import java.util.concurrent.TimeUnit;
-import io.tidewater.spi.node.NodeContext;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.Token;
-import java.util.concurrent.Future;
-import java.util.ArrayList;
-import io.tidewater.core.Deadline;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import java.util.LinkedHashMap;
-import io.tidewater.spi.node.Fanout;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Cut;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.trip.TripProtocol.Answer;
 import io.tidewater.scan.trip.TripProtocol.Order;
 import io.tidewater.scan.trip.TripProtocol.Stop;
+import io.tidewater.spi.node.Fanout;
+import io.tidewater.spi.node.LateNodes;
+import io.tidewater.spi.node.NodeContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Drives one {@link Itinerary}. It asks each node once and retries nothing: whatever goes wrong is left to the general path.

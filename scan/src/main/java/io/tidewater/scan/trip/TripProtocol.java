@@ -1,22 +1,23 @@
 package io.tidewater.scan.trip;
 
-import io.tidewater.spi.node.GroupMethod;
-import io.tidewater.core.wire.Codec;
-import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.node.Codecs;
 import com.github.benmanes.caffeine.cache.Cache;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.scan.cache.Caches;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayList;
-import java.util.List;
-import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.wire.Codec;
 import io.tidewater.core.wire.Method;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.wire.Records;
+import io.tidewater.scan.cache.Caches;
+import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.node.Codecs;
+import io.tidewater.spi.node.GroupMethod;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The one question and answer of a trip. */
 public final class TripProtocol {
     /** In place of the position of a partition that a node cannot prove. */

@@ -1,25 +1,25 @@
 package io.tidewater.scan.trip;
 
-import io.tidewater.core.PositionRanges;
-import io.tidewater.spi.cluster.Cluster;
-import io.tidewater.spi.node.NodeContext;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.spi.log.PartitionLogs;
-import java.util.ArrayList;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.core.Deadline;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import io.tidewater.spi.task.Threads;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.trip.TripProtocol.Answer;
 import io.tidewater.scan.trip.TripProtocol.Order;
 import io.tidewater.scan.trip.TripProtocol.Stop;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.NodeContext;
+import io.tidewater.spi.task.Threads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers one route's trips on this node: it proves its positions, and reads up to them. */
 public final class TripServer<S, P> implements AutoCloseable {

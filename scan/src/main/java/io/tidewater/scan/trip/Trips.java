@@ -1,21 +1,22 @@
 package io.tidewater.scan.trip;
 
-import java.util.Optional;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.Objects;
-import io.tidewater.spi.cluster.Cluster;
-import java.util.concurrent.TimeUnit;
-import io.tidewater.spi.node.NodeContext;
-import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.core.Deadline;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.HashMap;
 import io.tidewater.core.wire.Method;
+import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import io.tidewater.spi.node.NodeContext;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Sends this node's short reads on trips. The work is done on one thread, which also has the sockets for it. */
 public final class Trips {
     /** A read with less time left could not turn to the general path, and would cut its company's trip short. */
@@ -46,8 +47,8 @@ public final class Trips {
         this.cluster = cluster;
         this.loop = node.peers().loopOf(Method.Lane.TRIPS);
         this.trips = node.metrics().counter("trips_total", "Trips that this node has sent for short reads");
-        this.refusals = node.metrics()
-                .counter("trip_refusals_total", "Short reads refused because too many waited for a trip");
+        this.refusals =
+                node.metrics().counter("trip_refusals_total", "Short reads refused because too many waited for a trip");
     }
 
     /**

@@ -69,7 +69,9 @@ final class HotKeys {
                 return false;
             }
             idleSweeps = 0;
-            PositionRanges fresh = indexed.encloses(wanted) ? PositionRanges.EMPTY : wanted.minus(indexed).minus(forgotten);
+            PositionRanges fresh = indexed.encloses(wanted)
+                    ? PositionRanges.EMPTY
+                    : wanted.minus(indexed).minus(forgotten);
             if (fresh.isEmpty()) {
                 return false;
             }

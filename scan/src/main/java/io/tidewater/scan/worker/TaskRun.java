@@ -99,11 +99,7 @@ final class TaskRun {
         this.filter = direct != null ? direct : job.filter(job.sql() == null ? exchange::add : this::pick);
         this.kept = rollup == null || job.key() != null
                 ? null
-                : tools.rollups()
-                        .useFor(
-                                job,
-                                Objects.requireNonNull(job.rollup()),
-                                exchange::add);
+                : tools.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
     }
 
     /**
@@ -199,7 +195,7 @@ final class TaskRun {
             fetching = true;
             if (picksRows) {
                 exchange.sendFetching();
- exchange.check();
+                exchange.check();
             }
         }
     }

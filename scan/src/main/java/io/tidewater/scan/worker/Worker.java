@@ -1,19 +1,16 @@
 package io.tidewater.scan.worker;
 
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.scan.task.Job;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.core.PositionRanges;
-import java.util.concurrent.CompletionException;
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.QueryErrors;
+import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol;
 import io.tidewater.scan.task.ScanProtocol.Page;
 import io.tidewater.scan.task.ScanProtocol.RunId;
@@ -28,8 +25,10 @@ import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.task.Threads;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -39,6 +38,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves coordinators' tasks, this node's own among them, each on a thread of its own. */
 public final class Worker implements AutoCloseable {

@@ -1,8 +1,5 @@
 package io.tidewater.columns.parquet;
 
-import java.time.LocalDate;
-import java.util.stream.IntStream;
-import java.util.Arrays;
 import static io.tidewater.core.schema.ColumnType.BIGINT;
 import static io.tidewater.core.schema.ColumnType.BLOB;
 import static io.tidewater.core.schema.ColumnType.BOOLEAN;
@@ -43,13 +40,16 @@ import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.Statistics;

@@ -1,10 +1,11 @@
 package io.tidewater.scan.trip;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DeparturesTest {
     private static final Departures.Limits LIMITS = new Departures.Limits(2, 3);

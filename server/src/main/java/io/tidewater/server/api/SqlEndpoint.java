@@ -64,13 +64,11 @@ public final class SqlEndpoint {
                 arguments.tokens("since"),
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
         long beganNanos = System.nanoTime();
- return services.shortReads()
+        return services.shortReads()
                 .answer(request, exchange.access())
                 .thenApply(page -> page.map(whole -> reply(exchange, format, whole))
-                        .orElseGet(() -> streamed(
-                                exchange,
-                                format,
-                                () -> execute(request.begunAt(beganNanos), exchange))));
+                        .orElseGet(() ->
+                                streamed(exchange, format, () -> execute(request.begunAt(beganNanos), exchange))));
     }
 
     /** A read ends when its caller goes away. Any other statement is carried out, since it may be half done. */

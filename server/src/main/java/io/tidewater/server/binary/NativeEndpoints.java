@@ -81,13 +81,14 @@ public final class NativeEndpoints {
 
     private CompletableFuture<QueryPage> query(QueryRequest given, SocketPeers.Caller caller) {
         QueryRequest request = given.mapParams(TextValues::asParameter);
- long beganNanos = System.nanoTime();
+        long beganNanos = System.nanoTime();
         return services.shortReads()
                 .answer(request, caller.access())
                 .thenCompose(page -> page.isPresent()
                         ? CompletableFuture.completedFuture(page.get())
                         : services.workers()
-                                .query(() -> cursors.first(services.sql().execute(request.begunAt(beganNanos), caller.access()))));
+                                .query(() -> cursors.first(
+                                        services.sql().execute(request.begunAt(beganNanos), caller.access()))));
     }
 
     private CompletableFuture<WriteAck> write(WriteRequest request, SocketPeers.Caller caller) {

@@ -25,7 +25,7 @@ public record Services(
     /** Runs a statement by the quickest path. It blocks. */
     public QueryResult execute(QueryRequest request, Access access, CompletableFuture<?> cancel) {
         access.requireValid();
- long beganNanos = System.nanoTime();
+        long beganNanos = System.nanoTime();
         return Deadline.awaitWithoutLimit(shortReads.answer(request, access))
                 .<QueryResult>map(PageResult::new)
                 .orElseGet(() -> sql.execute(request.begunAt(beganNanos), access, cancel));

@@ -1,14 +1,13 @@
 package io.tidewater.server.service;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
-import io.tidewater.core.TidewaterException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -37,7 +36,9 @@ public final class Workers implements AutoCloseable {
                         .daemon()
                         .factory(),
                 (_, _) -> {
-                    throw refusal("statements").withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500)).toException();
+                    throw refusal("statements")
+                            .withRetryAfterMillis(ThreadLocalRandom.current().nextLong(500, 1_500))
+                            .toException();
                 });
         decoders = new ThreadPoolExecutor(
                 cores,
@@ -68,4 +69,6 @@ public final class Workers implements AutoCloseable {
 
     private static Problem refusal(String what) {
         return Problem.of(ErrorCode.OVERLOADED, "This node has too many %s waiting".formatted(what))
-                .withOutcome(Outcome.NOT_WRITTEN); } }
+                .withOutcome(Outcome.NOT_WRITTEN);
+    }
+}

@@ -1,12 +1,12 @@
 package io.tidewater.sql.extension;
 
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.TableDefinition;

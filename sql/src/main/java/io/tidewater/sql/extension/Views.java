@@ -1,11 +1,11 @@
 package io.tidewater.sql.extension;
 
-import io.tidewater.scan.trip.Errand;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.scan.engine.BatchStream;
+import io.tidewater.scan.trip.Errand;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;

@@ -19,8 +19,8 @@ public sealed interface Read {
 
     List<ResultColumn> columns();
 
- /** By which its rows are pruned. */
- List<Condition> conditions();
+    /** By which its rows are pruned. */
+    List<Condition> conditions();
 
     /** Whether Java alone can give its rows, if its conditions all turn into exact filters. */
     default boolean needsNoEngine() {
@@ -128,8 +128,10 @@ public sealed interface Read {
     }
 
     record Internal(String input, Source.Internal table) implements Read {
- @Override
- public List<Condition> conditions() { return List.of(); }
+        @Override
+        public List<Condition> conditions() {
+            return List.of();
+        }
 
         @Override
         public List<ResultColumn> columns() {

@@ -1,10 +1,9 @@
 package io.tidewater.sql.run;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
@@ -13,7 +12,6 @@ import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Task;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -51,7 +49,8 @@ final class Admission {
                 shortPlaces == 0 ? Math.clamp(node.cores() * 4L, 16, 64) : shortPlaces,
                 longPlaces == 0 ? Math.clamp(node.cores() / 2, 2, 8) : longPlaces,
                 Math.max(1, node.settings().get(QUEUE_LENGTH)),
-                node.settings().get(SHORT_MILLIS), true);
+                node.settings().get(SHORT_MILLIS),
+                true);
         lanes = new Lanes<>(limits);
         if (shortPlaces == 0) {
             cluster.subscribe(state -> resize(limits.sharedBy(state.members().size())));
@@ -82,7 +81,8 @@ final class Admission {
             try {
                 // With less time than this, a short query would probably keep all nodes busy and still fail.
                 int leftMillis = query.deadline().remainingMillis();
-                Deadline.afterMillis(isLong ? leftMillis : leftMillis - leftMillis / 4).await(ticket.admitted());
+                Deadline.afterMillis(isLong ? leftMillis : leftMillis - leftMillis / 4)
+                        .await(ticket.admitted());
             } catch (TidewaterException e) {
                 throw e.code() == ErrorCode.TIMEOUT
                         ? refusal("The query's time ran out while it waited for others to end")
@@ -108,10 +108,13 @@ final class Admission {
     private synchronized boolean offer(Ticket ticket, boolean isLong) {
         return isLong
                 ? lanes.offerLong(ticket)
-                : lanes.offerShort(ticket, ticket.query().tables().stream().map(TableDefinition::id).toList(), Deadline.nowMillis());
+                : lanes.offerShort(
+                        ticket,
+                        ticket.query().tables().stream()
+                                .map(TableDefinition::id)
+                                .toList(),
+                        Deadline.nowMillis());
     }
-
-    
 
     private synchronized int waitingCount() {
         return lanes.waitingCount();

@@ -155,9 +155,11 @@ public final class Coordinator implements SqlService, AutoCloseable {
         log.close();
     }
 
-    ReadyPlans readyPlans() { return selects.readyPlans(); }
+    ReadyPlans readyPlans() {
+        return selects.readyPlans();
+    }
 
- private Selects selects() {
+    private Selects selects() {
         return selects;
     }
 

@@ -1,9 +1,6 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.columns.filter.Top;
-import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
@@ -11,17 +8,12 @@ import io.tidewater.scan.Wait;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
-import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.sql.extension.Searches;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Conditions;
-import io.tidewater.sql.plan.Constants;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
-import io.tidewater.sql.plan.Source;
-import io.tidewater.sql.tree.Expr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -28,9 +28,10 @@ final class Lanes<Q> {
      *
      * @param queueLength for each lane
      * @param shortMillis how long a query may hold a short place that another is waiting for
- * @param evicts whether one that overstays among too many others is ended
- */
-    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis, boolean evicts) { private static final int SMALL_CLUSTER_NODES = 24;
+     * @param evicts whether one that overstays among too many others is ended
+     */
+    record Limits(int shortPlaces, int longPlaces, int queueLength, long shortMillis, boolean evicts) {
+        private static final int SMALL_CLUSTER_NODES = 24;
         private static final int MAX_SLOWNESS = 5;
 
         /**
@@ -44,7 +45,7 @@ final class Lanes<Q> {
                     longPlaces,
                     queueLength,
                     Math.min(shortMillis * nodes / SMALL_CLUSTER_NODES, shortMillis * MAX_SLOWNESS),
- evicts && nodeCount <= SMALL_CLUSTER_NODES);
+                    evicts && nodeCount <= SMALL_CLUSTER_NODES);
         }
     }
 
@@ -55,10 +56,10 @@ final class Lanes<Q> {
     private final class Party {
         final Object tables;
         /** With the time at which each came. */
- final SequencedMap<Q, Long> waiting = new LinkedHashMap<>();
+        final SequencedMap<Q, Long> waiting = new LinkedHashMap<>();
 
- final Backlog order = new Backlog();
- int running;
+        final Backlog order = new Backlog();
+        int running;
 
         Party(Object tables) {
             this.tables = tables;
@@ -91,7 +92,8 @@ final class Lanes<Q> {
     }
 
     /** False if the queue is full. One that others have filled still takes a few for these tables. */
- boolean offerShort(Q query, Object tables, long nowMillis) { Party party = parties.get(tables);
+    boolean offerShort(Q query, Object tables, long nowMillis) {
+        Party party = parties.get(tables);
         boolean few = party == null || party.waiting.size() < Math.ceilDiv(limits.queueLength(), RESERVE_DIVISOR);
         if (waitingShort() >= limits.queueLength() * (few ? 2L : 1L)) {
             return false;
@@ -99,7 +101,7 @@ final class Lanes<Q> {
         party = parties.computeIfAbsent(tables, Party::new);
         partyOf.put(query, party);
         party.waiting.put(query, nowMillis);
- return true;
+        return true;
     }
 
     /** A short query that waits for the store gives up its place, unless as many as may queue have done so. */
@@ -129,7 +131,8 @@ final class Lanes<Q> {
             if (!hasReserve(party) && !makeShortPlace(nowMillis, decisions.evicted())) {
                 break;
             }
-            boolean newest = party.order.takesNewest(nowMillis - party.waiting.firstEntry().getValue());
+            boolean newest = party.order.takesNewest(
+                    nowMillis - party.waiting.firstEntry().getValue());
             Q query = (newest ? party.waiting.pollLastEntry() : party.waiting.pollFirstEntry()).getKey();
             party.running++;
             parties.putLast(party.tables, party);
@@ -157,7 +160,8 @@ final class Lanes<Q> {
             return true;
         }
         Map.Entry<Q, Long> oldest = shortSinceMillis.firstEntry();
-        if (nowMillis - oldest.getValue() < limits.shortMillis() || (overstayed.size() >= limits.shortPlaces() && !limits.evicts())) {
+        if (nowMillis - oldest.getValue() < limits.shortMillis()
+                || (overstayed.size() >= limits.shortPlaces() && !limits.evicts())) {
             return false;
         }
         leaveShortLane(oldest.getKey());

@@ -1,14 +1,14 @@
 package io.tidewater.sql.run;
 
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.tidewater.sql.plan.Plan;
-import java.util.Objects;
-import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Step;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The plan of a statement that may go by trips, whatever its parameters' values. Any thread may use it. */
 final class ReadyPlan {
@@ -38,7 +38,7 @@ final class ReadyPlan {
         }
         return switch (plan.reads().getFirst()) {
             case Read.Scan scan -> scan.isNarrow();
- case Read.View view ->
+            case Read.View view ->
                 view.limit().count() == null || !view.conditions().isEmpty();
             case Read.Search _ -> true;
             case Read.Internal _ -> false;

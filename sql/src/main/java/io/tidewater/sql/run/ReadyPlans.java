@@ -1,10 +1,11 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.cache.Caches;
-import org.jspecify.annotations.Nullable;
-import io.tidewater.spi.cluster.TablePlacement;
 import com.github.benmanes.caffeine.cache.Cache;
+import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.cluster.TablePlacement;
+import org.jspecify.annotations.Nullable;
+
 /** By their text, the statements that the general path has run and found to suit trips. Any thread may call. */
 final class ReadyPlans {
     private static final int MAX_PLANS = 1_024;

@@ -1,22 +1,22 @@
 package io.tidewater.sql.run;
 
-import java.util.Optional;
-import io.tidewater.sql.extension.Searches;
-import io.tidewater.scan.engine.Input;
-import io.tidewater.sql.tree.Expr;
-import io.tidewater.sql.plan.Arguments;
-import io.tidewater.sql.plan.Source;
-import io.tidewater.core.Cut;
-import io.tidewater.sql.plan.Constants;
-import io.tidewater.sql.extension.Views;
-import org.jspecify.annotations.Nullable;
 import io.tidewater.columns.filter.Top;
+import io.tidewater.core.Cut;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.scan.ScanRequest;
-import java.util.Map;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.sql.plan.Read;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Statement;
+import io.tidewater.sql.extension.Searches;
+import io.tidewater.sql.extension.Views;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Constants;
+import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Source;
+import io.tidewater.sql.tree.Expr;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a plan's reads into what scans, views and indexes are asked, with one statement's values. */
 final class Requests {

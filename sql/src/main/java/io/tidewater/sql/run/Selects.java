@@ -53,7 +53,7 @@ final class Selects {
     private final Planner planner;
     private final SharedPlans sharedPlans = new SharedPlans();
     private final ReadyPlans readyPlans;
- private final Admission admission;
+    private final Admission admission;
     private final long smallRows;
 
     Selects(
@@ -70,7 +70,7 @@ final class Selects {
         this.views = views;
         this.systemTables = systemTables;
         this.planner = new Planner(engine);
- this.readyPlans = new ReadyPlans(cluster);
+        this.readyPlans = new ReadyPlans(cluster);
         this.admission = new Admission(node, cluster);
         this.smallRows = node.settings().get(SMALL_TABLE_ROWS);
     }

@@ -1,6 +1,5 @@
 package io.tidewater.sql.run;
 
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -16,6 +15,7 @@ import io.tidewater.sql.plan.Step;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,9 @@ final class SharedPlans {
                 return usesOf(planner.apply(shape));
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.INVALID_SQL) {
-                    throw e; } return Optional.empty();
+                    throw e;
+                }
+                return Optional.empty();
             }
         });
         Arguments arguments = new Arguments(shape.params(), shape.params().size(), Instant.now());

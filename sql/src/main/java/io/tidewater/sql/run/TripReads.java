@@ -1,33 +1,33 @@
 package io.tidewater.sql.run;
 
-import java.util.Optional;
-import io.tidewater.scan.coordinator.ScanRoute;
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.core.batch.ColumnBatch;
-import io.tidewater.core.Token;
-import io.tidewater.sql.plan.Literals;
-import io.tidewater.core.protocol.QueryRequest;
-import io.tidewater.sql.plan.Arguments;
-import io.tidewater.core.Floors;
-import io.tidewater.scan.trip.Fetched;
-import io.tidewater.spi.node.Metrics;
-import io.tidewater.core.Deadline;
-import io.tidewater.sql.direct.Steps;
-import io.tidewater.scan.trip.Trips;
-import io.tidewater.scan.trip.Errand;
-import java.util.List;
-import io.tidewater.spi.sql.ShortReads;
-import java.util.concurrent.atomic.LongAdder;
-import io.tidewater.core.TidewaterException;
-import io.tidewater.spi.sql.Access;
 import io.tidewater.core.Cut;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.protocol.QueryPage;
+import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.scan.coordinator.ScanRoute;
+import io.tidewater.scan.trip.Errand;
+import io.tidewater.scan.trip.Fetched;
+import io.tidewater.scan.trip.Trips;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.sql.Access;
+import io.tidewater.spi.sql.ShortReads;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.direct.DirectStream;
+import io.tidewater.sql.direct.Steps;
+import io.tidewater.sql.plan.Arguments;
+import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.Read;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers repeated short statements by a trip, without blocking any thread of this node. Whatever is unusual, and every error
@@ -121,7 +121,7 @@ public final class TripReads implements ShortReads {
             case Read.View view -> readers.views().errand(requests.view(view, pruned, open, null));
             case Read.Search search ->
                 requests.search(search, pruned, open, null)
-.filter(_ -> requests.seeksText(search))
+                        .filter(_ -> requests.seeksText(search))
                         .map(readers.searches()::errand)
                         .orElse(null);
             case Read.Internal _ -> null;
