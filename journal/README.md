@@ -40,6 +40,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [failure-detection](failure-detection.md) | Why the controller's leader calls the nodes |
 | [slow-or-dead](slow-or-dead.md) | Telling an overloaded node from a dead one |
 | [failover-with-many-producers](failover-with-many-producers.md) | A failover as a storm of connections |
+| [voters-left-alone](voters-left-alone.md) | Why voters of a large cluster do nothing else, and handing over the lead |
 | [ring-placement](ring-placement.md) | Replica sets as windows on a ring |
 | [spreading-news](spreading-news.md) | Sending the cluster's state to many nodes |
 | [voters-and-old-disks](voters-and-old-disks.md) | Why a restarted voter asks all the others before it votes |
@@ -110,6 +111,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 |---|---|
 | [fan-out-through-relays](fan-out-through-relays.md) | Asking every node through relays |
 | [one-core-nodes](one-core-nodes.md) | What stops a large cluster of small machines |
+| [few-log-nodes](few-log-nodes.md) | Keeping the logs on as many nodes as the load needs |
 | [small-machines](small-machines.md) | The JVM's settings for small machines |
 
 ## Interfaces and security

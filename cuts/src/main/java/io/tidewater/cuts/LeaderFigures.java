@@ -8,6 +8,8 @@ import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.spi.task.Background;
+import io.tidewater.spi.task.Task;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -66,25 +68,33 @@ final class LeaderFigures {
 
     private final Cluster cluster;
     private final StageSources sources;
+    private final Task sampling;
     private final Map<Long, TableState> tables = new ConcurrentHashMap<>();
 
-    LeaderFigures(Cluster cluster, StageSources sources) {
+    LeaderFigures(Cluster cluster, StageSources sources, Background background, Executor threads) {
         this.cluster = cluster;
         this.sources = sources;
+        sampling = background.task("Sampling lag", Background.NO_TABLE, threads, this::tick);
+        cluster.subscribe(_ -> sampling.wakeAfter(TICK_MILLIS));
+        sampling.wake();
         sources.hotTier().onProgress(tableId -> {
             TableState state = tables.get(tableId);
             if (state != null && !state.progressed) {
                 state.progressed = true;
+                sampling.wakeAfter(TICK_MILLIS);
             }
         });
     }
 
     /** Samples lag, and learns the catalog version for partitions that this node has begun to lead. */
-    void tick() {
+    private long tick() {
         Map<Long, TablePlacement> current = cluster.state().tables();
         tables.keySet().retainAll(current.keySet());
-        current.forEach((tableId, table) -> {
+        boolean busy = false;
+        for (TablePlacement table : current.values()) {
+            long tableId = table.definition().id();
             TableState state = stateOf(table.definition());
+            busy |= state.progressed || state.unconfirmed;
             if (state.progressed) {
                 state.progressed = false;
                 long[] led = sources.hotTier().ledPositions(tableId);
@@ -99,7 +109,8 @@ final class LeaderFigures {
             if (state.unconfirmed) {
                 confirmCatalog(tableId, state);
             }
-        });
+        }
+        return busy ? TICK_MILLIS : Task.SLEEP;
     }
 
     CompletableFuture<StageProtocol.Replicated> replicated(long tableId) {
@@ -214,6 +225,7 @@ final class LeaderFigures {
                                 .thenAccept(version -> {
                                     try (version) {
                                         state.confirm(led, version.boundary());
+                                        sampling.wakeAfter(TICK_MILLIS);
                                     }
                                 }));
     }

@@ -62,9 +62,9 @@ public final class Stages implements Cuts {
                 new CutChooser(fanout, router, sources.catalog(), new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
-        LeaderFigures figures = new LeaderFigures(cluster, sources);
+        LeaderFigures figures = new LeaderFigures(cluster, sources, node.background(), timer);
         LeaderWaits waits = new LeaderWaits(node.nodeId(), cluster, sources, timer);
-        node.background().repeat("Sampling lag", timer, LeaderFigures.TICK_MILLIS, figures::tick);
+
         node.metrics()
                 .gauge(
                         "stage_waiters",

@@ -32,6 +32,8 @@ final class LogThread implements Executor {
     /** Few enough that the log does not take the gap for a pause of its own. */
     private static final int SKIPPED_IDLE_TICKS = 3;
 
+    private static final int SKIPPED_UNUSED_TICKS = 100;
+
     /** A turn takes this much from each queue at most, so that its first writes do not wait for a long one. */
     private static final long TURN_BYTES = 1 << 20;
 
@@ -230,7 +232,8 @@ final class LogThread implements Executor {
 
     /** A sync that is overdue waits for the running one, whose end starts a turn. */
     private long nextTurnNanos(LogNode node, long now) {
-        long tick = node.isIdle() ? tickAtNanos + SKIPPED_IDLE_TICKS * TICK_NANOS : tickAtNanos;
+        int skipped = node.isUnused() ? SKIPPED_UNUSED_TICKS : node.isIdle() ? SKIPPED_IDLE_TICKS : 0;
+        long tick = tickAtNanos + skipped * TICK_NANOS;
         long next = lingerNanos > 0 ? roundNanos + lingerNanos : tick;
         long syncBy = syncByNanos(now);
         return syncWanted && syncBy - now > 0 && syncBy - next < 0 ? syncBy : next;

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.server.ThreadStanding.Sample;
 import io.tidewater.spi.node.Settings;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +37,9 @@ public final class PromptThreads {
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
+
+    /** A process that uses less between two reviews has no thread that starves another. */
+    private static final long QUIET_NANOS = REVIEW_NANOS / 8;
 
     private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
@@ -67,12 +72,17 @@ public final class PromptThreads {
                     "This process may not use real-time priority, so the slowest writes take a few milliseconds longer");
             return;
         }
+        OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         for (long reviews = 0; ; reviews++) {
-            if (reviews % REVIEWS_PER_SEARCH == 0) {
+            boolean searching = reviews % REVIEWS_PER_SEARCH == 0;
+            if (searching) {
                 search();
             }
+            long cpuNanos = system.getProcessCpuTime();
             LockSupport.parkNanos(REVIEW_NANOS);
-            Map.copyOf(watched).forEach(this::review);
+            if (searching || system.getProcessCpuTime() - cpuNanos > QUIET_NANOS) {
+                Map.copyOf(watched).forEach(this::review);
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import io.tidewater.derived.store.Owners;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
 import io.tidewater.spi.cluster.ClusterState;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
@@ -119,7 +120,10 @@ public final class Keeper {
 
     private synchronized List<Chain.Link> beginSaving() {
         ClusterState cluster = parts.cluster().state();
-        int leaders = Math.min(cluster.members().size(), maker.table().partitionCount());
+        long logNodes = cluster.members().values().stream()
+                .filter(member -> member.roles().contains(Member.Role.INGEST))
+                .count();
+        int leaders = (int) Math.min(logNodes, maker.table().partitionCount());
         saving = parts.store().isKnownDown()
                 ? List.of()
                 : policy.toSave(durableLinks(), state.manifest().boundary(), state.era(), leaders, System.nanoTime());

@@ -313,6 +313,11 @@ public final class LogNode {
                 && leaders.isIdle();
     }
 
+    /** Whether it is idle and holds no replica, so that it has no lease to keep and no peer to watch. */
+    public boolean isUnused() {
+        return partitions.all().isEmpty() && isIdle();
+    }
+
     /** Whether there are entries that no sync has taken in yet. */
     public boolean awaitsSync() {
         return local.wal().end() > local.wal().syncStarted();

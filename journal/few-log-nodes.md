@@ -1,0 +1,45 @@
+# A large cluster keeps its logs on few nodes
+
+**Problem.** 300 nodes of two cores used 124 cores for a job that takes three nodes 10, and as many at 1.5M rows a second as at 4M.
+[Half of it](small-machines.md#where-the-cores-go) was the log: each leader got 155 batches a second, so nearly every batch had a round of replication and three
+fsyncs to itself, 1.35 ms in all. Every read also heard from 300 leaders, and waited for the worst of their hosts.
+
+The floor for that layout is 40 cores, which is the whole target. So no trimming of it could be enough.
+
+| Option | Tried | Result |
+|---|---|---|
+| Linger longer on all 300 | Earlier, with 12 ms | An eighth less CPU. At 155 writes a second, a round still holds only two |
+| Keep replicas everywhere, and let fewer lead | Reasoned about | A leader would take its neighbours' windows, and so send to four followers in place of two. Few rounds are saved |
+| Roles by hand | In 0.2.0, 250 and 50 | An operator has to guess the load, and the other nodes' disks are never used |
+| Size the ring by rows or writes a second | Reasoned about | The cost of a row depends on its width, its views and the machine |
+| **Start with 64 nodes, and grow by their own reports of CPU and backlog** | Built | Below |
+
+## Why 64
+
+`halyard-burst` is 46,000 batches and 4M rows a second. The costs are those measured on the 300 virtual machines; the sums are estimates.
+
+| Log nodes | Batches a second on each | Rounds a second in all, at 8 ms | Cores for rounds, at 1.1 ms | Share of a node's two cores |
+|---|---|---|---|---|
+| 300, no linger | 155 | 46,000 | 63, measured | 0.25, measured |
+| 96 | 480 | 12,000 to 18,000 | 13 to 20 | About 0.3 |
+| 66 | 700 | 8,000 to 12,000 | 9 to 14 | About 0.4 |
+| 24 | 1,900 | 3,000 to 4,500 | 3 to 5 | About 0.8 |
+
+A node must have room for half of a dead neighbour's load and for its tunnel. And a cluster of up to 64 nodes stays as it was.
+
+Fewer nodes alone would have saved little. Lingering began at 2,000 writes a second, so 700 would each still have had a round. In a cluster of more than 24 nodes, 32 producers on a node now
+make it linger 8 ms. Three nodes are unchanged, since there those milliseconds are most of a write-to-answer.
+
+## One place decides
+
+The other parts choose owners, relays and mergers by members' roles. So the controller's link shows them only the roles in use, and none of them had to change.
+A node joins the ring in the same change that shows it as up. Otherwise the twelve newcomers of a growing cluster would count as query nodes for a second, and every mirror would move twice.
+
+The ring keeps no target size: each zone has as many places as the fullest. A lost zone's places so stay empty until it returns, as before.
+
+## The price
+
+- The ring never shrinks by itself.
+- It takes 30 s of pressure to grow, and then the moves. A sudden load beyond 64 nodes is refused for that long, and new log nodes are cold.
+- An outage of the store fills 64 disks and not 300, until the ring has grown. Growing copies the backlog of the partitions that move.
+- A killed log node stalls a 66th of the producers, and not a 300th.
