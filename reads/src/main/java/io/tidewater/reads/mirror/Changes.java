@@ -1,5 +1,7 @@
 package io.tidewater.reads.mirror;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.reads.rows.RowsByKey;
 import java.util.ArrayDeque;
@@ -23,7 +25,10 @@ final class Changes {
     /** A copy that is further behind, or has not asked for longer, starts again. */
     private static final long MAX_KEPT_BYTES = 16 << 20;
 
-    private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+/** More would all be slow. A copy that is soon done can be copied in its turn. */
+private static final int MAX_COPIES = 2;
 
     /** How far a copy has got: so many of one mirror's entries, and so many parts of its rows. */
     record Place(long mirrorId, long count, int parts) {
@@ -40,9 +45,9 @@ final class Changes {
 
     private final long mirrorId;
     private final Deque<byte[]> kept = new ArrayDeque<>();
-    private long keptBytes;
+    private final Map<String, Long> askedNanosByNode = new HashMap<>(); private long keptBytes;
     private long count;
-    private boolean isCopied;
+    
     private long stepNanos;
     private int stepBytes;
 
@@ -51,8 +56,7 @@ final class Changes {
     }
 
     void tick(long nowNanos) {
-        if (isCopied && nowNanos - stepNanos > KEEP_NANOS) {
-            isCopied = false;
+        askedNanosByNode.values().removeIf(askedNanos -> nowNanos - askedNanos > KEEP_NANOS); if (askedNanosByNode.isEmpty()) {
             kept.clear();
             keptBytes = 0;
         }
@@ -60,7 +64,7 @@ final class Changes {
 
     void add(byte[] entries) {
         count++;
-        if (isCopied) {
+        if (!askedNanosByNode.isEmpty()) {
             kept.add(entries);
             // An array's own size counts, or tiny ones would be too many.
             keptBytes += entries.length + 32;
@@ -70,11 +74,12 @@ final class Changes {
         }
     }
 
-    /** Null if the place is another mirror's, or too far back. */
+    /** Null if too many others are copying, or the place is another mirror's or too far back. */
     @Nullable
-    Update after(Place place, RowsByKey original, long nowNanos) {
-        if (!isCopied || nowNanos - stepNanos >= STEP_NANOS) {
-            isCopied = true;
+    Update after(String node, Place place, RowsByKey original, long nowNanos) {
+        askedNanosByNode.remove(node);
+if (askedNanosByNode.size() >= MAX_COPIES) { return null; }
+if (askedNanosByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
             stepNanos = nowNanos;
             stepBytes = 0;
         }
@@ -92,7 +97,7 @@ final class Changes {
         while (parts < RowsByKey.PARTS && stepBytes + rows.at < STEP_BYTES) {
             original.writePart(parts++, rows);
         }
-        stepBytes += rows.at;
+        stepBytes += rows.at; if (parts < RowsByKey.PARTS) { askedNanosByNode.put(node, nowNanos); }
         return new Update(
                 new Place(mirrorId, count, parts), Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
     }

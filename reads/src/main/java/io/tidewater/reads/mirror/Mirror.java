@@ -111,8 +111,8 @@ final class Mirror implements Holding {
     }
 
     /** The next step of another node's copy. Null if that cannot go on from its place. */
-    MirrorProtocol.@Nullable Step stepAfter(Changes.Place place) {
-        Changes.Update update = rows == null ? null : changes.after(place, rows, System.nanoTime());
+    MirrorProtocol.@Nullable Step stepAfter(String node, Changes.Place place) {
+        Changes.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
         return update == null
                 ? null
                 : new MirrorProtocol.Step(update, rounds.positions().clone(), since, sizeBytes());

@@ -43,7 +43,7 @@ public final class MirrorService implements AutoCloseable {
         this.mirrors = new Mirrors(sources, puller, loaders);
         this.errands = new Errands(sources, loop, routes, puller.trickle);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
-        sources.node().peers().serve(MirrorProtocol.COPY, (step, _) -> CompletableFuture.completedFuture(give(step)));
+        sources.node().peers().serve(MirrorProtocol.COPY, (step, node) -> CompletableFuture.completedFuture(give(step, node)));
     }
 
     /** Any thread may call. */
@@ -105,17 +105,16 @@ public final class MirrorService implements AutoCloseable {
         return reply;
     }
 
-    private MirrorProtocol.Given give(MirrorProtocol.Copying copying) {
+    private MirrorProtocol.Given give(MirrorProtocol.Copying copying, String node) {
         MirrorProtocol.Pull wanted = copying.wanted();
         boolean isNew = copying.place().parts() == 0;
         Mirror mirror = isNew && copying.asksToBuild()
                 ? mirrors.having(wanted.topic(), wanted.since(), COPY_WEIGHT)
                 : mirrors.serving(wanted.topic());
-        boolean fits = mirror != null
-                && mirror.incarnation == wanted.incarnation()
-                && (!isNew || mirror.since() <= wanted.since());
-        return new MirrorProtocol.Given(
-                mirror != null && fits ? mirror.stepAfter(copying.place()) : null, mirrors.restMillis(wanted.topic()));
+        if (mirror == null || mirror.incarnation != wanted.incarnation() || (isNew && mirror.since() > wanted.since())) {
+ return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.topic()));
+}
+return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged members are shared between states.
