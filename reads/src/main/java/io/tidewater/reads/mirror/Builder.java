@@ -79,7 +79,7 @@ final class Builder implements Holding {
                     Copy.Copied copied = outcome.copied();
                     if (copied != null) {
                         tools.copies().increment();
-                        Mirror mirror = follow(copied.positions(), Math.max(wanted.since(), copied.since()));
+                        Mirror mirror = follow(copied.positions(), copied.since());
                         built.complete(Optional.of(mirror.serve(copied.rows())));
                     } else if (first.equals(self)) {
                         scan();
