@@ -1,14 +1,14 @@
 package io.tidewater.reads.mirror;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.reads.rows.RowsByKey;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +27,8 @@ final class Changes {
 
     private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-/** More would all be slow. A copy that is soon done can be copied in its turn. */
-private static final int MAX_COPIES = 2;
+    /** More would all be slow. A copy that is soon done can be copied in its turn. */
+    private static final int MAX_COPIES = 2;
 
     /** How far a copy has got: so many of one mirror's entries, and so many parts of its rows. */
     record Place(long mirrorId, long count, int parts) {
@@ -45,9 +45,10 @@ private static final int MAX_COPIES = 2;
 
     private final long mirrorId;
     private final Deque<byte[]> kept = new ArrayDeque<>();
-    private final Map<String, Long> askedNanosByNode = new HashMap<>(); private long keptBytes;
+    private final Map<String, Long> askedNanosByNode = new HashMap<>();
+    private long keptBytes;
     private long count;
-    
+
     private long stepNanos;
     private int stepBytes;
 
@@ -56,7 +57,8 @@ private static final int MAX_COPIES = 2;
     }
 
     void tick(long nowNanos) {
-        askedNanosByNode.values().removeIf(askedNanos -> nowNanos - askedNanos > KEEP_NANOS); if (askedNanosByNode.isEmpty()) {
+        askedNanosByNode.values().removeIf(askedNanos -> nowNanos - askedNanos > KEEP_NANOS);
+        if (askedNanosByNode.isEmpty()) {
             kept.clear();
             keptBytes = 0;
         }
@@ -78,8 +80,10 @@ private static final int MAX_COPIES = 2;
     @Nullable
     Update after(String node, Place place, RowsByKey original, long nowNanos) {
         askedNanosByNode.remove(node);
-if (askedNanosByNode.size() >= MAX_COPIES) { return null; }
-if (askedNanosByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
+        if (askedNanosByNode.size() >= MAX_COPIES) {
+            return null;
+        }
+        if (askedNanosByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
             stepNanos = nowNanos;
             stepBytes = 0;
         }
@@ -97,7 +101,10 @@ if (askedNanosByNode.isEmpty() || nowNanos - stepNanos >= STEP_NANOS) {
         while (parts < RowsByKey.PARTS && stepBytes + rows.at < STEP_BYTES) {
             original.writePart(parts++, rows);
         }
-        stepBytes += rows.at; if (parts < RowsByKey.PARTS) { askedNanosByNode.put(node, nowNanos); }
+        stepBytes += rows.at;
+        if (parts < RowsByKey.PARTS) {
+            askedNanosByNode.put(node, nowNanos);
+        }
         return new Update(
                 new Place(mirrorId, count, parts), Arrays.asList(entries), Arrays.copyOf(rows.array, rows.at));
     }

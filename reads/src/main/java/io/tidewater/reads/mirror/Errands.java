@@ -64,7 +64,7 @@ final class Errands {
     }
 
     void run(Shard shard, WaitingReads.Read read) {
-        rate.count();
+        rate.add(1);
         if (!shard.isComing || trickle.tryPass(System.nanoTime())) {
             new Errand(shard, read, shard.isComing).askNext();
         } else {

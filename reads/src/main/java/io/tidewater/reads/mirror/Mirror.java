@@ -33,6 +33,9 @@ final class Mirror implements Holding {
     /** From this many a second on, its rounds follow one another. */
     private static final int BUSY_READS_PER_SECOND = 50;
 
+    /** It asks, even without reads, once about this much is new, so that no read's round has much to carry. */
+    private static final long KEEP_UP_BYTES = 256 << 10;
+
     final Topic topic;
     final long incarnation;
 
@@ -40,7 +43,8 @@ final class Mirror implements Holding {
     private final Puller puller;
     private final Rounds rounds;
     private final WaitingReads reads = new WaitingReads();
-    private final Rate rate = new Rate(System.nanoTime());
+    private final Rate readRate = new Rate(System.nanoTime());
+    private final Rate byteRate = new Rate(System.nanoTime());
     private final Changes changes = new Changes(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE));
 
     /** What has come before it had the earlier rows. */
@@ -102,7 +106,7 @@ final class Mirror implements Holding {
     }
 
     void find(WaitingReads.Read read) {
-        rate.count();
+        readRate.add(1);
         if (failure == null && reads.add(read)) {
             wantRound();
         } else {
@@ -127,7 +131,8 @@ final class Mirror implements Holding {
             sweptPart = (sweptPart + 1) % RowsByKey.PARTS;
         }
         changes.tick(now);
-        if (now - beganNanos >= puller.keepUpNanos()) {
+        long fillNanos = TimeUnit.SECONDS.toNanos(KEEP_UP_BYTES) / Math.max(1, byteRate.perSecond(now));
+        if (now - beganNanos >= Math.min(fillNanos, puller.keepUpNanos())) {
             wantRound();
         }
     }
@@ -169,7 +174,7 @@ final class Mirror implements Holding {
             puller.send(
                     new MirrorProtocol.Pull(topic, incarnation, since),
                     rounds.due(table.assignments(), now, puller.lateNanos()),
-                    rate.perSecond(now) >= BUSY_READS_PER_SECOND,
+                    readRate.perSecond(now) >= BUSY_READS_PER_SECOND,
                     this::hear);
         }
     }
@@ -203,6 +208,7 @@ final class Mirror implements Holding {
     }
 
     private void add(byte[] entries) {
+        byteRate.add(entries.length);
         if (rows == null) {
             earlyBytes += entries.length;
             early.add(entries);

@@ -43,7 +43,9 @@ public final class MirrorService implements AutoCloseable {
         this.mirrors = new Mirrors(sources, puller, loaders);
         this.errands = new Errands(sources, loop, routes, puller.trickle);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
-        sources.node().peers().serve(MirrorProtocol.COPY, (step, node) -> CompletableFuture.completedFuture(give(step, node)));
+        sources.node()
+                .peers()
+                .serve(MirrorProtocol.COPY, (step, node) -> CompletableFuture.completedFuture(give(step, node)));
     }
 
     /** Any thread may call. */
@@ -111,10 +113,12 @@ public final class MirrorService implements AutoCloseable {
         Mirror mirror = isNew && copying.asksToBuild()
                 ? mirrors.having(wanted.topic(), wanted.since(), COPY_WEIGHT)
                 : mirrors.serving(wanted.topic());
-        if (mirror == null || mirror.incarnation != wanted.incarnation() || (isNew && mirror.since() > wanted.since())) {
- return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.topic()));
-}
-return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
+        if (mirror == null
+                || mirror.incarnation != wanted.incarnation()
+                || (isNew && mirror.since() > wanted.since())) {
+            return new MirrorProtocol.Given(null, mirrors.restMillis(wanted.topic()));
+        }
+        return new MirrorProtocol.Given(mirror.stepAfter(node, copying.place()), 0);
     }
 
     @SuppressWarnings("ReferenceEquality") // Unchanged members are shared between states.

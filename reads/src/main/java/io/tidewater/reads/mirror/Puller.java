@@ -27,7 +27,11 @@ final class Puller {
     private static final long GAP_NANOS_PER_NODE = 150_000;
 
     private static final long MAX_GAP_NANOS = 3_000_000;
-    private static final long CALL_MILLIS = 1_000;
+
+    /** Others are asked long before this. It only has to let a busy leader's largest answer through, or a mirror that is behind would stay so. */
+    private static final long CALL_MILLIS = 3_000;
+
+    private static final long HUB_MILLIS = 1_000;
 
     /** Hears either an answer or a failure. */
     interface Listener {
@@ -147,7 +151,7 @@ final class Puller {
             MirrorProtocol.Addressed question = MirrorProtocol.Addressed.of(pull, leg.ask());
             (isSelf(leg.hub())
                             ? hub.pass(question)
-                            : peers.call(leg.hub(), MirrorProtocol.PASS_PULL, question, 2 * CALL_MILLIS))
+                            : peers.call(leg.hub(), MirrorProtocol.PASS_PULL, question, CALL_MILLIS + HUB_MILLIS))
                     .whenCompleteAsync((answer, failure) -> hear(leg, answer, failure), loop);
         }
 

@@ -2,7 +2,7 @@ package io.tidewater.reads.mirror;
 
 import java.util.concurrent.TimeUnit;
 
-/** How often something has lately happened. It reads no clock, and one thread owns it. */
+/** How much has lately come in a second. It reads no clock, and one thread owns it. */
 final class Rate {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -14,14 +14,14 @@ final class Rate {
         beganNanos = nowNanos;
     }
 
-    void count() {
-        count++;
+    void add(long more) {
+        count += more;
     }
 
     /** That of the last whole second or more, unless this one has already passed it. */
     long perSecond(long nowNanos) {
         if (nowNanos - beganNanos >= SECOND_NANOS) {
-            before = count * SECOND_NANOS / (nowNanos - beganNanos);
+            before = (long) ((double) count * SECOND_NANOS / (nowNanos - beganNanos));
             beganNanos = nowNanos;
             count = 0;
         }

@@ -1,6 +1,5 @@
 package io.tidewater.reads.mirror;
 
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.columns.vector.Bytes;
@@ -15,6 +14,7 @@ import io.tidewater.reads.rows.Subject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,42 +36,43 @@ class ChangesTest {
         Changes.Place place = Changes.Place.START;
 
         int steps = 0;
-while (place.parts() < RowsByKey.PARTS) {
- IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> round(500));
- Changes.Update update = changes.after("a", place, original, nowNanos);
- update.applyTo(copy, place);
- place = update.place();
- steps++;
-}
+        while (place.parts() < RowsByKey.PARTS) {
+            IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> round(500));
+            Changes.Update update = changes.after("a", place, original, nowNanos);
+            update.applyTo(copy, place);
+            place = update.place();
+            steps++;
+        }
 
-assertThat(steps).isGreaterThan(5);
-for (long key = -KEYS; key < 0; key++) {
- assertThat(bytesOf(copy.find(key))).isEqualTo(bytesOf(original.find(key)));
-}
-}
+        assertThat(steps).isGreaterThan(5);
+        for (long key = -KEYS; key < 0; key++) {
+            assertThat(bytesOf(copy.find(key))).isEqualTo(bytesOf(original.find(key)));
+        }
+    }
 
-@Test
-void aCopyCannotGoOnFromAnotherMirrorOrFromTooFarBack() {
- round(300_000);
- Changes.Place place = changes.after("a", Changes.Place.START, original, nowNanos).place();
+    @Test
+    void aCopyCannotGoOnFromAnotherMirrorOrFromTooFarBack() {
+        round(300_000);
+        Changes.Place place =
+                changes.after("a", Changes.Place.START, original, nowNanos).place();
 
- assertThat(new Changes(2).after("a", place, original, nowNanos)).isNull();
- IntStream.range(0, 12).forEach(_ -> round(100_000));
- assertThat(changes.after("a", place, original, nowNanos)).isNull();
-}
+        assertThat(new Changes(2).after("a", place, original, nowNanos)).isNull();
+        IntStream.range(0, 12).forEach(_ -> round(100_000));
+        assertThat(changes.after("a", place, original, nowNanos)).isNull();
+    }
 
-@Test
-void aThirdCopyWaitsUntilOneOfTwoHasEndedOrGoneQuiet() {
- round(300_000);
+    @Test
+    void aThirdCopyWaitsUntilOneOfTwoHasEndedOrGoneQuiet() {
+        round(300_000);
 
- assertThat(changes.after("a", Changes.Place.START, original, 0)).isNotNull();
- assertThat(changes.after("b", Changes.Place.START, original, 0)).isNotNull();
- assertThat(changes.after("c", Changes.Place.START, original, 0)).isNull();
- changes.tick(TimeUnit.MINUTES.toNanos(1));
- assertThat(changes.after("c", Changes.Place.START, original, 0)).isNotNull();
-}
+        assertThat(changes.after("a", Changes.Place.START, original, 0)).isNotNull();
+        assertThat(changes.after("b", Changes.Place.START, original, 0)).isNotNull();
+        assertThat(changes.after("c", Changes.Place.START, original, 0)).isNull();
+        changes.tick(TimeUnit.MINUTES.toNanos(1));
+        assertThat(changes.after("c", Changes.Place.START, original, 0)).isNotNull();
+    }
 
-private void round(int rows) {
+    private void round(int rows) {
         BatchBuilder batch = new BatchBuilder(COLUMNS);
         IntStream.range(0, rows).forEach(_ -> batch.addRow(-1L - random.nextInt(KEYS), random.nextLong()));
         Bytes entries = new Bytes();
