@@ -35,6 +35,13 @@ public final class CheckOptions {
     @Option(names = "--seconds", paramLabel = "S", description = "How long to go on starting faults. Default: 120")
     int seconds = 120;
 
+    @Option(
+            names = "--until",
+            paramLabel = "WHAT",
+            split = ",",
+            description = "After the faults, go on until each of these has been counted, such as 'http resend ok'.")
+    List<String> until = new ArrayList<>();
+
     @Option(names = "--seed", paramLabel = "N", description = "Decides the faults and their order. Default: any")
     long seed = ThreadLocalRandom.current().nextLong(1_000_000);
 
@@ -193,6 +200,7 @@ public final class CheckOptions {
                 "--nodes=" + nodes,
                 "--voters=" + voters,
                 "--faults=" + String.join(",", faults)));
+        until.forEach(label -> arguments.add("--until=" + label));
         if (tight) {
             arguments.add("--tight");
         }

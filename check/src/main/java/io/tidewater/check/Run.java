@@ -84,6 +84,7 @@ record Run(
                 whole = schedule.playRound();
             }
             if (whole) {
+                progress.awaitSeen(options.until);
                 progress.awaitEnd();
             }
         } finally {

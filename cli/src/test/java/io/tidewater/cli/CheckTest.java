@@ -10,6 +10,28 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class CheckTest {
+    /** Which of these a minute of faults leaves time for is a matter of chance, so the run waits for them all. */
+    private static final List<String> EXERCISED = List.of(
+            "http write duplicate",
+            "http status not_written",
+            "http write replicated",
+            "native write replicated",
+            "postgres write replicated",
+            "http lookup group ok",
+            "native lookup group ok",
+            "postgres lookup group ok",
+            "http read table ok",
+            "native read table ok",
+            "postgres read table ok",
+            "iceberg read table ok",
+            "http namedread ok",
+            "http resend ok",
+            "http agedread ok",
+            "http keyuse revoke ok",
+            "native increment replicated ok",
+            "native increment durable ok",
+            "short_reads_total");
+
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
@@ -21,11 +43,12 @@ class CheckTest {
                 "--port=" + TestCluster.firstPortFor(3),
                 "--seconds=60",
                 "--seed=1",
+                "--until=" + String.join(",", EXERCISED),
                 // The others take half a minute each.
                 "--faults=kill,kill-all,kill-engine,restart,pause,cut,one-way-cut,clock-jump,empty-disk,old-disk,corrupt-disk,lose-all-disks,store",
                 "--finders=1",
                 "--producers=50",
-                "--rate=50",
+                "--rate=" + Math.min(50, 7 * Runtime.getRuntime().availableProcessors()),
                 "--partitions=6",
                 "--set=hot.max_bytes=4MiB",
                 "--set=seal.interval=2s",

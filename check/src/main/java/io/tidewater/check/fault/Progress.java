@@ -106,6 +106,11 @@ public final class Progress {
         return recovered;
     }
 
+    /** Lets the load go on without faults until the history has all of these. */
+    public void awaitSeen(List<String> labels) {
+        labels.forEach(label -> await(RECOVERY_MILLIS, () -> unless(history.has(label), label)));
+    }
+
     /** Ends the writing, and then reads everything in every way on every node. */
     public void awaitEnd() {
         workload.stopWriting();

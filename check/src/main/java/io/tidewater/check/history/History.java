@@ -6,6 +6,8 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
@@ -26,6 +28,7 @@ public final class History implements AutoCloseable {
     private final long originNanos = System.nanoTime();
     private final ReadWriteLock eraLock = new ReentrantReadWriteLock();
     private final OutputStream out;
+    private final Set<String> seen = new HashSet<>();
     private volatile int era;
     private boolean closed;
 
@@ -85,6 +88,13 @@ public final class History implements AutoCloseable {
         if (closed) {
             return;
         }
+        if (event instanceof Event.Exchange exchange) {
+            seen.add(Labels.kindOf(exchange) + " " + Labels.outcomeOf(exchange));
+        } else if (event instanceof Event.Counted counted) {
+            counted.rises().entrySet().stream()
+                    .filter(rise -> rise.getValue() > 0)
+                    .forEach(rise -> seen.add(rise.getKey()));
+        }
         try {
             out.write(Entry.JSON.writeValueAsBytes(new Entry(nowMicros(), event)));
             out.write('\n');
@@ -95,6 +105,11 @@ public final class History implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Whether it has an exchange of this kind and outcome, such as "http resend ok", or a rise of this counter. */
+    public synchronized boolean has(String label) {
+        return seen.contains(label);
     }
 
     /** Call it while every node is dead or paused. It waits for the exchanges that are under way. */

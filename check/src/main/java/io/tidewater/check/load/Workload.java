@@ -38,6 +38,8 @@ public final class Workload {
     private static final long LIST_GAP_MILLIS = 1_000;
     /** However large the table grows, an observer rests about as long as it worked, up to this. */
     private static final long MAX_REST_MILLIS = 1_000;
+    /** The nodes share this machine. On a small one, observers at full pace keep it so busy that most calls time out. */
+    private static final int REST_FACTOR = Math.max(1, 16 / Runtime.getRuntime().availableProcessors());
 
     private final Session session;
     private final SplittableRandom random;
@@ -186,8 +188,8 @@ public final class Workload {
                 } catch (History.EraEnded _) {
                     continue;
                 }
-                Pause.millis(
-                        Math.clamp((session.history.nowMicros() - startMicros) / 1_000, gapMillis, MAX_REST_MILLIS));
+                Pause.millis(REST_FACTOR
+                        * Math.clamp((session.history.nowMicros() - startMicros) / 1_000, gapMillis, MAX_REST_MILLIS));
             }
         }));
     }

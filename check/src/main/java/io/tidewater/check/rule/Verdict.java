@@ -1,12 +1,11 @@
 package io.tidewater.check.rule;
 
-import io.tidewater.check.history.Call;
 import io.tidewater.check.history.Entry;
 import io.tidewater.check.history.Event;
+import io.tidewater.check.history.Labels;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +67,7 @@ public final class Verdict {
                 operations++;
                 unjudged += !covered && exchange.call().succeeded() ? 1 : 0;
                 lookups += exchange instanceof Event.Lookup && exchange.call().succeeded() ? 1 : 0;
-                Call.Failure failure = exchange.call().failure();
-                count(kindOf(exchange), failure == null ? successOf(exchange) : failure.code());
+                count(Labels.kindOf(exchange), Labels.outcomeOf(exchange));
             }
             case Event.Fault fault -> count("faults", fault.name());
             case Event.Counted counted ->
@@ -81,29 +79,5 @@ public final class Verdict {
 
     private void count(String kind, String outcome) {
         counts.computeIfAbsent(kind, _ -> new TreeMap<>()).merge(outcome, 1L, Long::sum);
-    }
-
-    private static String kindOf(Event.Exchange exchange) {
-        String kind = exchange.getClass().getSimpleName()
-                + switch (exchange) {
-                    case Event.Read read -> " " + read.source();
-                    case Event.Lookup lookup -> " " + lookup.selection().shape();
-                    case Event.Increment read -> " " + (read.follow() == null ? read.source() : read.follow());
-                    case Event.KeyUse use -> " " + use.action();
-                    default -> "";
-                };
-        return (exchange.call().via() + " " + kind).toLowerCase(Locale.ROOT);
-    }
-
-    private static String successOf(Event.Exchange exchange) {
-        return switch (exchange) {
-            case Event.Write write when write.duplicate() -> "duplicate";
-            case Event.Write write
-            when write.reached() != null -> write.reached().text();
-            case Event.Status status -> status.written() == null ? "not_written" : "written";
-            case Event.Read read when !read.behind().isEmpty() -> "stale";
-            case Event.Increment read when read.digests().isEmpty() -> "empty";
-            default -> "ok";
-        };
     }
 }
