@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import org.junit.jupiter.api.AutoClose;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,18 +38,21 @@ class CutChooserTest {
             1);
     private final ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(1L, table));
 
+    /** Closing it would wait out an alarm that is cancelled only just after the answer. */
+    @AutoClose("shutdownNow")
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
     @Test
     @Timeout(60)
     void aNodeThatReachesNobodyDoesNotKeepItsCallerUntilTheDeadline(@TempDir Path directory) {
         try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
-                LoopbackNode current = new LoopbackNode("current", directory, Map.of());
-                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
             LoopbackNode.introduce(List.of(stale, current));
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             current.context().peers().fanout().serve(StageProtocol.CUT, (_, _, _) -> new CompletableFuture<>());
 
             var noController = new TidewaterException(ErrorCode.UNAVAILABLE, "No controller");
-            assertThatThrownBy(() -> latestOn(stale, CompletableFuture.failedFuture(noController), timer))
+            assertThatThrownBy(() -> latestOn(stale, CompletableFuture.failedFuture(noController)))
                     .hasMessageContaining("partition 1, led by current");
         }
     }
@@ -56,20 +60,19 @@ class CutChooserTest {
     @Test
     void aNodeThatMissedAnAlterTakesTheSchemaFromALeader(@TempDir Path directory) {
         try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
-                LoopbackNode current = new LoopbackNode("current", directory, Map.of());
-                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
             LoopbackNode.introduce(List.of(stale, current));
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             answerCuts(current, new StageProtocol.Replicated(2, new int[] {1}, new long[] {7}));
 
-            Cut cut = latestOn(stale, CompletableFuture.completedFuture(state), timer);
+            Cut cut = latestOn(stale, CompletableFuture.completedFuture(state));
 
             assertThat(cut.positions()).containsExactly(5, 7);
             assertThat(cut.schemaVersion()).isEqualTo(2);
         }
     }
 
-    private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed, ScheduledExecutorService timer) {
+    private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
         Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
         TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
         Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
