@@ -178,7 +178,7 @@ final class CutChooser {
                     }
                     if (lower.stream().anyMatch(mark -> mark.position() > positions[mark.partition()])) {
                         throw new TidewaterException(
-                                ErrorCode.INVALID_REQUEST, "An 'after' token lies beyond the 'at' cut");
+                                ErrorCode.INVALID_REQUEST, "An 'after' or 'since' token lies beyond the 'at' cut");
                     }
                     return new Cuts.Chosen(cut, List.of());
                 });

@@ -74,6 +74,9 @@ class SinceTest {
         assertThatThrownBy(() -> rows(Query.of("FROM r").since(second).at(first)))
                 .hasMessageContaining("beyond");
         assertThatThrownBy(() -> rows(Query.of("FROM tariff").since(second))).hasMessageContaining("does not read");
+        assertThat(rows(Query.of("SELECT 1").since(second))).isEqualTo("[[1]]");
+        assertThatThrownBy(() -> rows(Query.of("FROM r LIMIT 10").follow(Level.REPLICATED)))
+                .hasMessageContaining("no LIMIT");
         Token ofBoth = client.query("SELECT count(*) FROM r, tariff").cut();
         assertThatThrownBy(() -> rows(Query.of("FROM r, tariff").since(ofBoth))).hasMessageContaining("one table");
     }

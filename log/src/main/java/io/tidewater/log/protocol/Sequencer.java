@@ -139,7 +139,7 @@ final class Sequencer {
             } else {
                 call.refuse(Problem.of(
                         ErrorCode.POSITION_LOST,
-                        "Position %s of partition %d was accepted, but lost before it was replicated"
+                        "Position %s of partition %d is lost: it was not replicated when its leader failed, or not durable at a restore"
                                 .formatted(Position.describe(position), partition)));
             }
         } else if (position > replica.last().position()) {

@@ -92,6 +92,11 @@ public final class ParsedSelect {
         return parameterCount;
     }
 
+    /** Whether the outermost block has a LIMIT or an OFFSET. */
+    public boolean isLimited() {
+        return !query.limit().equals(Query.Limit.NONE);
+    }
+
     public boolean hasJoins() {
         return joins;
     }

@@ -88,6 +88,11 @@ final class Selects {
         private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, boolean shown) {
             this.query = query;
             Deadline deadline = query.deadline();
+            if (query.request().follow() != null && written.isLimited()) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST,
+                        "'follow' takes no LIMIT or OFFSET, since the result's cut would pass the rows that were left out");
+            }
             ParsedSelect parsed = expandViews(written, query.access(), deadline);
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Since {
     private final Map<Long, Cut> cuts = new HashMap<>();
 
-    /** Whatever could silently read more or fewer rows than were meant is refused. */
+    /**
+     * Whatever could silently read more or fewer rows than were meant is refused. A statement without tables cannot, and drivers
+     * send such by themselves on a connection that has set a cut.
+     */
     Since(List<Token> tokens, Collection<Long> tableIds) {
         for (Token token : tokens) {
             if (!token.marks().isEmpty() || token.cuts().size() != 1) {
@@ -23,7 +26,7 @@ final class Since {
                         + " that read only that table");
             }
             Cut cut = token.cuts().getFirst();
-            if (!tableIds.contains(cut.tableId())) {
+            if (!tableIds.isEmpty() && !tableIds.contains(cut.tableId())) {
                 throw invalid("A 'since' token is of a table that the statement does not read");
             }
             if (cuts.put(cut.tableId(), cut) != null) {
