@@ -1,5 +1,6 @@
 package io.tidewater.scan.trip;
 
+import java.util.Set;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -186,7 +187,9 @@ final class Trip<S, P> {
     private void watch(long periodMillis) {
         List<String> stragglers;
         synchronized (this) {
-            stragglers = itinerary.awaited().size() <= MAX_PROBED ? List.copyOf(itinerary.awaited()) : List.of();
+            Set<String> awaited = itinerary.awaited();
+            // A node that has not done its own part may be the slow one.
+            stragglers = awaited.size() <= MAX_PROBED && !awaited.contains(node.nodeId()) ? List.copyOf(awaited) : List.of();
         }
         for (String straggler : stragglers) {
             if (isFrozen(straggler)) {
@@ -201,8 +204,7 @@ final class Trip<S, P> {
     private boolean isFrozen(String straggler) {
         boolean isReplaceable = isReplaceable(straggler);
         long patienceMillis = isReplaceable ? SHORT_PATIENCE_MILLIS : PATIENCE_MILLIS;
-        if (straggler.equals(node.nodeId())
-                || System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(patienceMillis)
+        if (System.nanoTime() - startNanos < TimeUnit.MILLISECONDS.toNanos(patienceMillis)
                 || node.peers().silentMillis(straggler) < patienceMillis - 1) {
             return false;
         }

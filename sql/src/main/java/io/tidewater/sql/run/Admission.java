@@ -122,7 +122,7 @@ final class Admission {
 
     private void leave(Ticket ticket) {
         synchronized (this) {
-            lanes.remove(ticket);
+            lanes.remove(ticket, Deadline.nowMillis());
         }
         ticket.admitted().complete(false);
         decide();

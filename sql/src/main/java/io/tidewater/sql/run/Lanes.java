@@ -67,6 +67,11 @@ final class Lanes<Q> {
     }
 
     private Limits limits;
+
+    /** Evictions that quick queries have earned. When none is quick, ending one for the next would only waste its work. */
+    private int evictions;
+
+    private long evictedMillis;
     /** The one that has gone longest without a start comes first. */
     private final SequencedMap<Object, Party> parties = new LinkedHashMap<>();
     /** For the queries that have a short place or wait for one. */
@@ -80,6 +85,7 @@ final class Lanes<Q> {
 
     Lanes(Limits limits) {
         this.limits = limits;
+ this.evictions = limits.shortPlaces();
     }
 
     void resize(Limits others) {
@@ -112,7 +118,11 @@ final class Lanes<Q> {
         }
     }
 
-    void remove(Q query) {
+    void remove(Q query, long nowMillis) {
+        Long sinceMillis = shortSinceMillis.get(query);
+        if (sinceMillis != null && nowMillis - sinceMillis < limits.shortMillis()) {
+            evictions = Math.min(evictions + 1, limits.shortPlaces());
+        }
         leaveShortLane(query);
         List.of(runningLong, overstayed, fetching, waitingLong).forEach(set -> set.remove(query));
     }
@@ -161,7 +171,7 @@ final class Lanes<Q> {
         }
         Map.Entry<Q, Long> oldest = shortSinceMillis.firstEntry();
         if (nowMillis - oldest.getValue() < limits.shortMillis()
-                || (overstayed.size() >= limits.shortPlaces() && !limits.evicts())) {
+                || (overstayed.size() >= limits.shortPlaces() && !mayEvict(nowMillis))) {
             return false;
         }
         leaveShortLane(oldest.getKey());
@@ -169,8 +179,15 @@ final class Lanes<Q> {
             overstayed.add(oldest.getKey());
         } else {
             evicted.add(oldest.getKey());
+            evictions = Math.max(0, evictions - 1);
+            evictedMillis = nowMillis;
         }
         return true;
+    }
+
+    /** One now and then is needed to find out whether the waiting queries are quick. */
+    private boolean mayEvict(long nowMillis) {
+        return limits.evicts() && (evictions > 0 || nowMillis - evictedMillis >= limits.shortMillis());
     }
 
     private void leaveShortLane(Q query) {

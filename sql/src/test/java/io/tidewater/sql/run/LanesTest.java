@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ class LanesTest {
 
         assertThat(start("short", false, 0)).containsExactly("short");
 
-        lanes.remove("long 1");
+        lanes.remove("long 1", 0);
         assertThat(lanes.decide(0).started()).containsExactly("long 2");
     }
 
@@ -48,6 +49,15 @@ class LanesTest {
     }
 
     @Test
+    void whenNoQueryIsQuickFewAreEndedForTheNext() {
+        Lanes<Integer> busy = new Lanes<>(new Lanes.Limits(4, 1, 100, 1_000, true));
+        IntStream.range(0, 100).forEach(query -> busy.offerShort(query, "t", 0));
+
+        assertThat(IntStream.range(0, 6).map(second -> busy.decide(1_000L * second).evicted().size()))
+                .containsExactly(0, 0, 4, 1, 1, 1);
+    }
+
+    @Test
     void aLargeClusterEndsNoQueryThatItHasWorkedFor() {
         lanes.resize(new Lanes.Limits(1, 1, 2, 1_000, false));
         start("slow 1", false, 0);
@@ -63,7 +73,7 @@ class LanesTest {
         List.of("0", "1", "2", "3", "4", "5", "6").forEach(query -> start(query, false, 0));
         List<String> order = new ArrayList<>(List.of("0"));
         for (long nowMillis : List.of(999L, 1_000L, 1_000L, 1_000L, 1_000L)) {
-            lanes.remove(order.getLast());
+            lanes.remove(order.getLast(), 0);
             order.addAll(lanes.decide(nowMillis).started());
         }
 
@@ -74,8 +84,8 @@ class LanesTest {
     void aQueryThatGivesUpLeavesTheQueue() {
         start("running", true, 0);
         start("impatient", true, 0);
-        lanes.remove("impatient");
-        lanes.remove("running");
+        lanes.remove("impatient", 0);
+        lanes.remove("running", 0);
 
         assertThat(lanes.decide(0).started()).isEmpty();
         assertThat(lanes.waitingCount()).isZero();
@@ -90,7 +100,7 @@ class LanesTest {
         assertThat(lanes.decide(0).started()).containsExactly("other 1");
         assertThat(lanes.offerShort("other 2", "other table", 0)).isTrue();
         assertThat(lanes.decide(0).started()).isEmpty();
-        lanes.remove("other 1");
+        lanes.remove("other 1", 0);
         assertThat(lanes.decide(0).started()).containsExactly("other 2");
     }
 
@@ -101,7 +111,7 @@ class LanesTest {
             lanes.noteFetching(cold);
         }
         assertThat(start("warm", false, 0)).isEmpty();
-        lanes.remove("cold 3");
+        lanes.remove("cold 3", 0);
         assertThat(lanes.decide(0).started()).containsExactly("warm");
     }
 
