@@ -45,7 +45,9 @@ public final class TypeNames {
     /** The stored type that has this name or alias, if there is one. */
     public static Optional<ColumnType> stored(String sqlType) {
         String name = sqlType.toLowerCase(Locale.ROOT);
-        Matcher decimal = DECIMAL.matcher(name);
+        ColumnType plain = STORED.get(name);
+ if (plain != null) { return Optional.of(plain); }
+ Matcher decimal = DECIMAL.matcher(name);
         if (decimal.matches()) {
             int precision = decimal.group(1) == null ? 18 : Integer.parseInt(decimal.group(1));
             int defaultScale = decimal.group(1) == null ? 3 : 0;
@@ -57,7 +59,7 @@ public final class TypeNames {
         return switch (name) {
             case "date" -> Optional.of(ColumnType.DATE);
             case "uuid" -> Optional.of(ColumnType.UUID);
-            default -> Optional.ofNullable(STORED.get(name));
+            default -> Optional.empty();
         };
     }
 
