@@ -38,13 +38,20 @@ public record ScanRequest(
      *     same types. A node then computes whichever of the two is quicker
      * @param streams whether the statement gives rows as it reads them, rather than at the end
      * @param top if given, the statement picks these of exactly the rows that meet the filters. A node may give more of them
+     * @param yields whether it stands in for a stage that is behind, and so runs only in the nodes' spare time
      */
     public record Fragment(
             String inputName,
             Statement statement,
             @Nullable Rollup rollup,
             boolean streams,
-            @Nullable Top top) {
+            @Nullable Top top,
+            boolean yields) {
+        public Fragment(
+                String inputName, Statement statement, @Nullable Rollup rollup, boolean streams, @Nullable Top top) {
+            this(inputName, statement, rollup, streams, top, false);
+        }
+
         public Fragment(String inputName, Statement statement, @Nullable Rollup rollup, boolean streams) {
             this(inputName, statement, rollup, streams, null);
         }

@@ -26,7 +26,9 @@ record PageHead(boolean isDictionary, int plainBytes, int storedBytes, int check
         expect(isDictionary ? DICTIONARY_PAGE_HEADER : DATA_PAGE_HEADER, in);
         PageHead head = new PageHead(isDictionary, plainBytes, storedBytes, checksum, number(in), number(in));
         if (!isDictionary) {
-            PageDecoder.verify(number(in) == Encoding.RLE.getValue() && number(in) == Encoding.RLE.getValue());
+            int ofDefinitions = number(in);
+            int ofRepetitions = number(in);
+            PageDecoder.verify(ofDefinitions == Encoding.RLE.getValue() && ofRepetitions == Encoding.RLE.getValue());
         }
         expect(STOP, in);
         expect(STOP, in);

@@ -1,6 +1,7 @@
 package io.tidewater.derived.build;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.node.Neighbours;
@@ -14,6 +15,7 @@ import io.tidewater.derived.store.Listing;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.Manifests;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.task.SpareTime;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.spi.table.TableDefinition;
@@ -42,6 +44,9 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /** While some durable rows are not saved, every node asks this often for news of the manifest. */
     private static final long REFRESH_MILLIS = 5_000;
 
+    /** A read needs no turn for this share of the hot rows that it may take. */
+    private static final int FREE_TAIL_DIVISOR = 16;
+
     private record OwnPieces(long manifestVersion, List<Manifest.Entry> pieces) {}
 
     private final StageId id;
@@ -52,6 +57,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Runnable onAdvance;
     private final DerivationState state;
     private final Manifests manifests;
+    private final SpareTime spareTime;
     private final Runnable onSaved;
     private final CatchUp catchUp;
     private final LongAdder catchUps;
@@ -93,6 +99,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         this.parts = shared.parts();
         this.onAdvance = onAdvance;
         this.onSaved = onSaved;
+        this.spareTime = workers.spareTime;
         long saveMillis = parts.node().settings().get(StageSettings.SAVE_INTERVAL);
         this.state = new DerivationState(parts.node().nodeId(), reachedBefore, workers::runSoon);
         this.deleteAfterMillis = parts.node().settings().get(StageSettings.DELETE_AFTER);
@@ -198,6 +205,31 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
             Thread.currentThread().interrupt();
             throw TidewaterException.from(e);
         }
+    }
+
+    /** While the stage lacks many rows of these ranges, a read may take them from the hot tier only in a turn. */
+    public SpareTime.Turn takeTurn(PositionRanges tail, Deadline deadline) {
+        return spareTime.take(() -> {
+            if (deadline.hasPassed()) {
+                throw new TidewaterException(ErrorCode.TIMEOUT, "Time ran out while a view or index was far behind");
+            }
+            return isBehind() && lacksMany(tail);
+        });
+    }
+
+    private boolean isBehind() {
+        return marks.size() > 1 || !state.gaps().isEmpty();
+    }
+
+    private boolean lacksMany(PositionRanges tail) {
+        long[] reached = state.reached();
+        long rows = 0;
+        for (int range = 0; range < tail.size(); range++) {
+            long lacking = tail.through(range) - Math.max(tail.after(range), reached[tail.partition(range)]);
+            // A read never takes a range that is longer than this.
+            rows += lacking > kind.limits().tailRows() ? 0 : Math.max(0, lacking);
+        }
+        return rows > kind.limits().tailRows() / FREE_TAIL_DIVISOR;
     }
 
     private void noteGaps() {

@@ -1,5 +1,6 @@
 package io.tidewater.derived.node;
 
+import io.tidewater.scan.task.SpareTime;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.task.Background;
 import io.tidewater.spi.task.Threads;
@@ -32,6 +33,9 @@ public final class Workers implements AutoCloseable {
 
     public final Threads merging;
 
+    /** For reads that do a stage's work on hot rows. */
+    public final SpareTime spareTime;
+
     private final Background background;
 
     /** Bounded by its callers: the reads that query admission lets in, and brief clean-up. */
@@ -40,6 +44,7 @@ public final class Workers implements AutoCloseable {
 
     public Workers(NodeContext node) {
         this.background = node.background();
+        this.spareTime = new SpareTime(node.cores(), System::nanoTime);
         int quarter = node.cores() / 4;
         this.following = Threads.platform("stage-step", Math.max(4, node.cores() / 2));
         this.shortening = Threads.platform("stage-chain", Math.max(2, quarter));

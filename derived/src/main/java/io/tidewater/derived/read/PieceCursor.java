@@ -20,6 +20,7 @@ import io.tidewater.derived.piece.Reduction;
 import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.SavedPieces;
+import io.tidewater.scan.task.SpareTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -58,6 +59,7 @@ final class PieceCursor implements AutoCloseable {
     private @Nullable Piece openSaved;
     private @Nullable PieceScan scan;
     private boolean isInsideUnsaved;
+    private boolean isStale;
     private boolean closed;
 
     PieceCursor(
@@ -78,6 +80,15 @@ final class PieceCursor implements AutoCloseable {
     /** Chooses the pieces and reads the first page. */
     synchronized ReadProtocol.Opened begin(long cursorId) {
         stage.awaitSteps(share.tail(), deadline.atMostMillis(plan.timeoutMillis() / 2));
+        ReadProtocol.Opened chosen;
+        try (SpareTime.Turn _ = stage.takeTurn(share.tail(), deadline)) {
+            chosen = choose();
+        }
+        return isStale ? chosen : new ReadProtocol.Opened(chosen.manifestVersion(), next(cursorId), chosen.loans());
+    }
+
+    /** Gives the reply without its page. */
+    private ReadProtocol.Opened choose() {
         DerivationState.Snapshot snapshot = stage.state().snapshot(!share.tail().isEmpty());
         held.addAll(snapshot.unsaved());
         Manifest manifest = snapshot.manifest();
@@ -86,7 +97,8 @@ final class PieceCursor implements AutoCloseable {
         boolean isPlanOld = manifest.version() > plan.manifestVersion()
                 && (startsWithin(cover.left(), manifest.boundary())
                         || !replaced(manifest).isEmpty());
-        if (isPlanOld && !makeUpForOldPlan(manifest, cover)) {
+        isStale = isPlanOld && !makeUpForOldPlan(manifest, cover);
+        if (isStale) {
             return new ReadProtocol.Opened(manifest.version(), null, snapshot.loans());
         }
         if (manifest.version() < plan.manifestVersion()
@@ -104,7 +116,7 @@ final class PieceCursor implements AutoCloseable {
         hotBlocks.addAll(hot.blocks());
         hotLastFieldId = hot.lastFieldId();
         uncovered = cover.left().minus(hot.ranges());
-        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, next(cursorId), snapshot.loans());
+        return new ReadProtocol.Opened(isPlanOld ? manifest.version() : 0, null, snapshot.loans());
     }
 
     /** In a large cluster some node saves or merges all the time, so a plan that is a few seconds old must still do. */

@@ -2,6 +2,7 @@ package io.tidewater.derived.read;
 
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
@@ -144,7 +145,10 @@ public final class PieceReader {
                     newestNode = asked.node();
                 }
             } catch (TidewaterException e) {
-                if (deadline.hasPassed() || Thread.currentThread().isInterrupted()) {
+                // To do without a node that is too busy would be more work still.
+                if (e.code() == ErrorCode.OVERLOADED
+                        || deadline.hasPassed()
+                        || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
                 LOG.debug("Reading pieces on {} failed", asked.node(), e);

@@ -8,6 +8,7 @@ import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.derived.store.StageId;
+import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.spi.node.Peers;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ public final class PieceServer {
         peers.fanout().serve(ReadProtocol.OPEN, (plan, share, _) -> {
             if (!admitted.tryAcquire()) {
                 return CompletableFuture.failedFuture(
-                        new TidewaterException(ErrorCode.OVERLOADED, "Too many reads of views and indexes at once"));
+                        QueryErrors.overloaded("Too many reads of views and indexes at once"));
             }
             return CompletableFuture.supplyAsync(() -> open(plan, share), workers.pool());
         });

@@ -27,6 +27,10 @@ public final class RawRows {
     public static final String INPUT = "raw";
 
     private static final int TURNS = 16;
+
+    /** Many coordinators add up on each node, so there even this share of the rows needs a turn. */
+    private static final int FREE_DIVISOR = 16;
+
     private static final long MAX_READ_AHEAD_BYTES = 4 << 20;
 
     private final Scans scans;
@@ -48,8 +52,12 @@ public final class RawRows {
      * Runs a statement on disjoint sets of the rows in the ranges, and gives its results one after another.
      */
     public BatchStream compute(Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
+        return compute(work, cut, ranges, false, deadline);
+    }
+
+    private BatchStream compute(Work work, Cut cut, PositionRanges ranges, boolean yields, Deadline deadline) {
         scanCount.increment();
-        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement);
+        ScanRequest.Fragment fragment = new ScanRequest.Fragment(INPUT, work.statement, null, false, null, yields);
         return scans.scan(new ScanRequest(cut, ranges, work.columns, work.filters, fragment), deadline);
     }
 
@@ -59,16 +67,20 @@ public final class RawRows {
      */
     public BatchStream computeInTurn(
             long stageId, long maxRows, Work work, Cut cut, PositionRanges ranges, Deadline deadline) {
-        if (HotTail.atMost(ranges, maxRows).size() == ranges.size()) {
-            return compute(work, cut, ranges, deadline);
+        if (areWithin(ranges, maxRows)) {
+            return compute(work, cut, ranges, !areWithin(ranges, maxRows / FREE_DIVISOR), deadline);
         }
         Semaphore turn = turns.get(Math.floorMod(Long.hashCode(stageId), TURNS));
         await(turn, deadline);
         try {
-            return readAhead(compute(work, cut, ranges, deadline));
+            return readAhead(compute(work, cut, ranges, true, deadline));
         } finally {
             turn.release();
         }
+    }
+
+    private static boolean areWithin(PositionRanges ranges, long maxRows) {
+        return HotTail.atMost(ranges, maxRows).size() == ranges.size();
     }
 
     private static void await(Semaphore turn, Deadline deadline) {

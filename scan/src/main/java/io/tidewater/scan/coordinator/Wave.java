@@ -1,6 +1,7 @@
 package io.tidewater.scan.coordinator;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -149,7 +150,11 @@ final class Wave {
             covered.add(end.covered());
         } catch (RuntimeException | Error e) {
             TidewaterException failure = TidewaterException.from(e);
+            // Another node would have to spare the time that this one could not.
+            boolean isRefused =
+                    failure.code() == ErrorCode.OVERLOADED && task.task().job().yields();
             if (task.hasDelivered()
+                    || isRefused
                     || !failure.code().isTransient()
                     || result.deadline().hasPassed()) {
                 result.fail(failure);

@@ -41,7 +41,12 @@ public record Job(
         @Nullable Rollup rollup,
         @Nullable Top top) {
     /** A fragment as it travels. */
-    public record Sql(String text, String inputName, ColumnBatch parameters, Map<String, Input.Batches> broadcast) {
+    public record Sql(
+            String text,
+            String inputName,
+            ColumnBatch parameters,
+            Map<String, Input.Batches> broadcast,
+            boolean yields) {
         public static Sql of(ScanRequest.Fragment fragment) {
             Map<String, Input.Batches> broadcast = new HashMap<>();
             fragment.statement().inputs().forEach((name, input) -> broadcast.put(name, (Input.Batches) input));
@@ -49,7 +54,8 @@ public record Job(
                     fragment.statement().sql(),
                     fragment.inputName(),
                     Parameters.toRow(fragment.statement().parameters()),
-                    broadcast);
+                    broadcast,
+                    fragment.yields());
         }
 
         public Statement over(Input rows) {
@@ -119,6 +125,10 @@ public record Job(
         return request.fragment() == null
                 || request.fragment().rollup() != null
                 || request.fragment().top() != null;
+    }
+
+    public boolean yields() {
+        return sql != null && sql.yields();
     }
 
     public Job with(List<ColumnFilter> others) {

@@ -1,6 +1,5 @@
 package io.tidewater.scan.trip;
 
-import java.util.Set;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -189,7 +189,8 @@ final class Trip<S, P> {
         synchronized (this) {
             Set<String> awaited = itinerary.awaited();
             // A node that has not done its own part may be the slow one.
-            stragglers = awaited.size() <= MAX_PROBED && !awaited.contains(node.nodeId()) ? List.copyOf(awaited) : List.of();
+            stragglers =
+                    awaited.size() <= MAX_PROBED && !awaited.contains(node.nodeId()) ? List.copyOf(awaited) : List.of();
         }
         for (String straggler : stragglers) {
             if (isFrozen(straggler)) {

@@ -1,6 +1,7 @@
 package io.tidewater.scan.trip;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -14,7 +15,9 @@ import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.task.Threads;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +34,19 @@ public final class TripServer<S, P> implements AutoCloseable {
     private final Route<S, P> route;
     private final Cluster cluster;
     private final PartitionLogs logs;
-    private final Threads threads;
+    private final int threadCount;
+
+    /** By table, since reads may wait for a stage that is behind. */
+    private final Map<Long, Threads> threads = new HashMap<>();
+
     private final Semaphore places = new Semaphore(MAX_TRIPS);
+    private boolean closed;
 
     public TripServer(NodeContext node, Cluster cluster, PartitionLogs logs, Route<S, P> route) {
         this.route = route;
         this.cluster = cluster;
         this.logs = logs;
-        this.threads = Threads.platform("trip-read", Math.max(4, node.cores()));
+        this.threadCount = Math.max(4, node.cores());
         node.peers().fanout().serve(route.method(), (order, stop, _) -> answer(order, stop));
     }
 
@@ -64,13 +72,25 @@ public final class TripServer<S, P> implements AutoCloseable {
             return CompletableFuture.completedFuture(
                     new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline)));
         }
+        Threads own = threadsOf(order.tableId());
         if (!places.tryAcquire()) {
             return CompletableFuture.failedFuture(QueryErrors.overloaded("A node has too many reads waiting"));
         }
-        return threads.supply(() -> {
+        return own.supply(() -> {
             places.release();
             return new Answer(schemaVersion, through, readAll(order, stop, fresh, deadline));
         });
+    }
+
+    private synchronized Threads threadsOf(long tableId) {
+        if (closed) {
+            throw QueryErrors.of(ErrorCode.UNAVAILABLE, "A node is stopping");
+        }
+        if (!threads.containsKey(tableId)) {
+            // Those of a table that has gone end by themselves.
+            threads.keySet().retainAll(cluster.state().tables().keySet());
+        }
+        return threads.computeIfAbsent(tableId, _ -> Threads.platform("trip-read", threadCount));
     }
 
     private List<@Nullable List<ColumnBatch>> readAll(
@@ -98,6 +118,9 @@ public final class TripServer<S, P> implements AutoCloseable {
         try {
             return route.read(order, terms, fresh, stored, deadline);
         } catch (TidewaterException e) {
+            if (e.code() == ErrorCode.OVERLOADED) {
+                throw e;
+            }
             LOG.debug("A read is left to the general path", e);
             return null;
         }
@@ -106,6 +129,11 @@ public final class TripServer<S, P> implements AutoCloseable {
     /** It waits for the reads, since they use the log's memory. */
     @Override
     public void close() {
-        threads.close();
+        List<Threads> all;
+        synchronized (this) {
+            closed = true;
+            all = List.copyOf(threads.values());
+        }
+        all.forEach(Threads::close);
     }
 }

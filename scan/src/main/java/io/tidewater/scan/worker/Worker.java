@@ -16,6 +16,7 @@ import io.tidewater.scan.task.ScanProtocol.Page;
 import io.tidewater.scan.task.ScanProtocol.RunId;
 import io.tidewater.scan.task.ScanProtocol.Started;
 import io.tidewater.scan.task.ScanProtocol.Task;
+import io.tidewater.scan.task.SpareTime;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -37,6 +38,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,7 @@ public final class Worker implements AutoCloseable {
             TimeUnit.SECONDS,
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("scan-", 0).daemon().factory());
+    private final SpareTime spareTime;
     private final LongAdder tasks;
 
     public Worker(NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
@@ -96,6 +99,7 @@ public final class Worker implements AutoCloseable {
                 node.metrics()
                         .counter("scan_rows_total", "Rows in the batches and pages that scans have read on this node"));
         node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);
+        spareTime = new SpareTime(node.cores(), System::nanoTime);
         tasks = node.metrics().counter("scan_tasks_total", "Parts of scans that this node has run");
         node.metrics().gauge("scan_tasks_running", "Parts of scans that this node is running", running::size);
         Fanout fanout = node.peers().fanout();
@@ -168,7 +172,11 @@ public final class Worker implements AutoCloseable {
     }
 
     private void run(RunId id, Task task, Exchange exchange) {
-        try {
+        BooleanSupplier needsTurn = () -> {
+            exchange.check();
+            return task.job().yields();
+        };
+        try (SpareTime.Turn _ = spareTime.take(needsTurn)) {
             new TaskRun(tools, task, exchange).run();
         } catch (RuntimeException | Error e) {
             exchange.sendFailure(TidewaterException.from(e));

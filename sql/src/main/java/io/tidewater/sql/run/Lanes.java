@@ -85,7 +85,7 @@ final class Lanes<Q> {
 
     Lanes(Limits limits) {
         this.limits = limits;
- this.evictions = limits.shortPlaces();
+        this.evictions = limits.shortPlaces();
     }
 
     void resize(Limits others) {

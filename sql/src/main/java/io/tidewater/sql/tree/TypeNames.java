@@ -46,8 +46,10 @@ public final class TypeNames {
     public static Optional<ColumnType> stored(String sqlType) {
         String name = sqlType.toLowerCase(Locale.ROOT);
         ColumnType plain = STORED.get(name);
- if (plain != null) { return Optional.of(plain); }
- Matcher decimal = DECIMAL.matcher(name);
+        if (plain != null) {
+            return Optional.of(plain);
+        }
+        Matcher decimal = DECIMAL.matcher(name);
         if (decimal.matches()) {
             int precision = decimal.group(1) == null ? 18 : Integer.parseInt(decimal.group(1));
             int defaultScale = decimal.group(1) == null ? 3 : 0;

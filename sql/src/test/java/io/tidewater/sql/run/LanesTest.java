@@ -1,10 +1,10 @@
 package io.tidewater.sql.run;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LanesTest {
@@ -53,7 +53,8 @@ class LanesTest {
         Lanes<Integer> busy = new Lanes<>(new Lanes.Limits(4, 1, 100, 1_000, true));
         IntStream.range(0, 100).forEach(query -> busy.offerShort(query, "t", 0));
 
-        assertThat(IntStream.range(0, 6).map(second -> busy.decide(1_000L * second).evicted().size()))
+        assertThat(IntStream.range(0, 6)
+                        .map(second -> busy.decide(1_000L * second).evicted().size()))
                 .containsExactly(0, 0, 4, 1, 1, 1);
     }
 
