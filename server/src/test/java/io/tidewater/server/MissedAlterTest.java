@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Writes through a node that has not yet heard that the table was altered. */
@@ -19,6 +20,7 @@ class MissedAlterTest implements Interposer {
     private volatile ClusterState lastHeard;
 
     @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void goodRowsAreNeitherBlamedNorChangedNorMisplaced(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of(), this)) {
             cluster.sql(0, "CREATE TABLE t (n INTEGER, replaced TEXT, rounded REAL) WITH (partitions = 1)");
@@ -57,8 +59,9 @@ class MissedAlterTest implements Interposer {
         }
     }
 
+    /** A refusal must not wait for the deadline. */
     private static InProcessCluster.Answer write(InProcessCluster cluster, String row) {
-        return cluster.write(0, "t", "level=replicated", row.replace('\'', '"'));
+        return cluster.write(0, "t", "level=replicated&timeout_ms=600000", row.replace('\'', '"'));
     }
 
     @Override

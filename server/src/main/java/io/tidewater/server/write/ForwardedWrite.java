@@ -25,7 +25,8 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
             },
             in -> new ForwardedWrite(Codecs.TEXT.decode(in), in.readInt(), WriteRequest.CODEC.decode(in)));
 
-    private static final long RETRY_MILLIS = 100;
+    /** Too long for the gateway to wait out: it would send the same rows, which only their client can look up afresh. */
+    private static final long RETRY_MILLIS = WriteGateway.SHORT_HINT_MILLIS + 1;
 
     /** Present if a name now means another table or column, or values were rounded to a type that has since been widened. */
     Optional<Problem> refusalUnder(ClusterState state) {

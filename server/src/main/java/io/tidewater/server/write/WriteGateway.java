@@ -46,7 +46,7 @@ public final class WriteGateway implements RowWriter {
     private static final long HANDOVER_MILLIS = 1_000;
 
     /** A leader that is unavailable and hints at no more than this is asked again, until the write's deadline. */
-    private static final long SHORT_HINT_MILLIS = 250;
+    static final long SHORT_HINT_MILLIS = 250;
 
     /** How long a status call waits for its fence to reach the store, which it can do without. */
     private static final long FENCE_MILLIS = 2_000;
