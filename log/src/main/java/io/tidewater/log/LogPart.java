@@ -51,7 +51,7 @@ public final class LogPart implements AutoCloseable {
         this.disk = disk;
         this.node = node;
         this.world = world;
-        this.logs = new QueuedLogs(context, thread, node, world);
+        this.logs = new QueuedLogs(context, thread, node, world, disk);
         this.hot = new HotLog(cluster, thread, node, world);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.log;
 
+import io.tidewater.log.wal.FileDisk;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -43,17 +44,24 @@ final class QueuedLogs implements PartitionLogs {
     private final LogThread thread;
     private final LogNode node;
     private final NodeSurroundings world;
+    private final FileDisk disk;
     private final long maxQueuedBytes;
     private final LongAdder refusals;
 
-    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeSurroundings world) {
+    QueuedLogs(NodeContext context, LogThread thread, LogNode node, NodeSurroundings world, FileDisk disk) {
         this.nodeId = context.nodeId();
         this.thread = thread;
         this.node = node;
         this.world = world;
+        this.disk = disk;
         this.maxQueuedBytes = context.bytesFor(MemoryShare.LOG_QUEUE);
         this.refusals = context.metrics()
                 .counter("log_refusals_total{cause=\"queue\"}", "Writes refused before they were sequenced");
+    }
+
+    @Override
+    public long diskDelayNanos() {
+        return disk.syncDelayNanos();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.log.wal;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -38,6 +39,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     private final ExecutorService syncs = singleThread("log-sync");
     private final ExecutorService chores = singleThread("log-chores");
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
+    private final SyncDelay syncDelay = new SyncDelay(System.nanoTime());
+    private final LongAdder unsyncedBytes = new LongAdder();
     private volatile boolean full;
     private volatile @Nullable Deadline syncOverdue;
 
@@ -104,11 +107,23 @@ public final class FileDisk implements Disk, AutoCloseable {
         return full || (overdue != null && overdue.hasPassed());
     }
 
+    /** See {@link SyncDelay}. */
+    public long syncDelayNanos() {
+        return syncDelay.nanos();
+    }
+
     @Override
     public void sync(Runnable work, Runnable done) {
+        long bytes = unsyncedBytes.sumThenReset();
         syncs.execute(() -> {
             syncOverdue = Deadline.afterMillis(OVERDUE_MILLIS);
-            perform(work, done);
+            long startNanos = System.nanoTime();
+            perform(
+                    () -> {
+                        work.run();
+                        syncDelay.record(bytes, startNanos, System.nanoTime());
+                    },
+                    done);
             syncOverdue = null;
         });
     }
@@ -196,6 +211,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void write(int offset, ByteBuffer source) {
+            unsyncedBytes.add(source.remaining());
             uncheck(() -> {
                 for (long at = offset; source.hasRemaining(); ) {
                     at += channel.write(source, at);

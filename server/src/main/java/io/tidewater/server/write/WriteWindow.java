@@ -1,28 +1,31 @@
 package io.tidewater.server.write;
 
+import java.util.function.LongSupplier;
 /**
  * How many bytes of writes may be on their way through the log. Whatever is short, be it CPU, disk or network on any replica,
  * shows as a standing queue: even the quickest write of a period is late. The window then shrinks, so that the queue forms
  * in front of the log, where it can be fair.
  *
  * <p>A disk that is slow to answer also makes every write late, but then it takes a larger window to carry the same load. So
- * nothing is cut until the delay has been long for a second. See journal/burst-tails.md. It reads no clock, and one thread at a
- * time uses it.
+ * its delay is tolerated. See journal/burst-tails.md. It reads no clock, and one thread at a time uses it.
  */
 final class WriteWindow {
     static final long PERIOD_NANOS = 100_000_000;
 
     private static final long TOLERATED_NANOS = 10_000_000;
-    private static final long ALARMING_NANOS = 50_000_000;
 
-    /** An overload begins after so many alarming periods in a row, and ends after as many in which the window had room. */
-    private static final int TELLING_PERIODS = 10;
+    /** A write waits for the running sync and then for its own, and the followers' may be slower. */
+    private static final int SYNCS_PER_WRITE = 4;
+
+    /** However slow the disk is, a flood is held back beyond this delay. */
+    private static final long MAX_DISK_NANOS = 250_000_000;
 
     /** However large they are, so that copying one overlaps with syncing another. */
     private static final int MIN_WRITES = 3;
 
     private final long minBytes;
     private final long maxBytes;
+    private final LongSupplier diskDelayNanos;
     private long limitBytes;
     private long openBytes;
     private int openWrites;
@@ -30,16 +33,12 @@ final class WriteWindow {
     /** What a write takes when it meets no queue. */
     private long unloadedNanos = Long.MAX_VALUE;
 
-    private boolean overloaded;
-
-    /** Periods in a row that speak against {@link #overloaded}. */
-    private int contraryPeriods;
-
     private long periodStartNanos;
     private long quickestNanos = Long.MAX_VALUE;
     private long mostOpenBytes;
 
-    WriteWindow(long minBytes, long maxBytes, long nowNanos) {
+    WriteWindow(long minBytes, long maxBytes, LongSupplier diskDelayNanos, long nowNanos) {
+        this.diskDelayNanos = diskDelayNanos;
         this.minBytes = minBytes;
         this.maxBytes = Math.max(minBytes, maxBytes);
         this.limitBytes = this.maxBytes;
@@ -79,13 +78,13 @@ final class WriteWindow {
             return;
         }
         unloadedNanos = Math.min(unloadedNanos, quickestNanos);
-        judgeLoad();
+        long toleratedNanos = TOLERATED_NANOS + Math.min(MAX_DISK_NANOS, SYNCS_PER_WRITE * diskDelayNanos.getAsLong());
         // Without any answer, the window may be full of writes to partitions that are stuck, which must not hold up
         // others.
-        if (!overloaded || quickestNanos == Long.MAX_VALUE || quickestNanos - unloadedNanos <= TOLERATED_NANOS) {
+        if (quickestNanos == Long.MAX_VALUE || quickestNanos - unloadedNanos <= toleratedNanos) {
             limitBytes = Math.min(maxBytes, limitBytes + limitBytes / 4);
         } else if (limitBytes > minBytes) {
-            double share = Math.max(0.5, (unloadedNanos + 0.75 * TOLERATED_NANOS) / quickestNanos);
+            double share = Math.max(0.5, (unloadedNanos + 0.75 * toleratedNanos) / quickestNanos);
             limitBytes = Math.max(minBytes, (long) (Math.min(limitBytes, mostOpenBytes) * share));
         } else if (mostOpenBytes < 3 * minBytes || openWrites <= 2 * MIN_WRITES) {
             // What a larger window let in has drained. What is left of the delay is a slower disk or a longer way.
@@ -94,18 +93,5 @@ final class WriteWindow {
         periodStartNanos = nowNanos;
         quickestNanos = Long.MAX_VALUE;
         mostOpenBytes = openBytes;
-    }
-
-    private void judgeLoad() {
-        if (quickestNanos == Long.MAX_VALUE) {
-            return;
-        }
-        boolean late = quickestNanos - unloadedNanos > ALARMING_NANOS;
-        boolean contrary = overloaded ? !late && mostOpenBytes < limitBytes : late;
-        contraryPeriods = contrary ? contraryPeriods + 1 : 0;
-        if (contraryPeriods == TELLING_PERIODS) {
-            overloaded = !overloaded;
-            contraryPeriods = 0;
-        }
     }
 }

@@ -18,7 +18,8 @@ class WriteWindowTest {
 
     private record Figures(int writesPerSecond, long slowestMillis) {}
 
-    private final WriteWindow window = new WriteWindow(100_000, 64 << 20, 0);
+    private long diskDelayNanos;
+    private final WriteWindow window = new WriteWindow(100_000, 64 << 20, () -> diskDelayNanos, 0);
     private final Deque<Open> open = new ArrayDeque<>();
     private long now;
     private long freeNanos;
@@ -43,6 +44,14 @@ class WriteWindowTest {
     }
 
     @Test
+    void aFloodsQueueIsBoundedHoweverSlowTheDiskIs() {
+        flood(10, 2);
+        diskDelayNanos = 5_000 * MILLISECOND;
+
+        assertThat(flood(20, 2).slowestMillis()).isLessThan(700);
+    }
+
+    @Test
     void writesThatAreStuckDoNotKeepOthersOut() {
         flood(10, 2);
         while (window.hasRoom()) {
@@ -57,20 +66,20 @@ class WriteWindowTest {
     }
 
     /** The disk has room for any load. After five seconds a sync takes 20 ms at the median, and 160 at p99. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDiskThatIsOnlySlowToAnswerStartsNoQueue(boolean afterFlood) {
-        if (afterFlood) {
-            flood(10, 2);
-        }
+    @Test
+    void aDiskThatIsOnlySlowToAnswerStartsNoLongQueue() {
         Random random = new Random(1);
         int waiting = 0;
         int mostWaiting = 0;
+        long syncStartNanos = 0;
         long syncEndNanos = 0;
         long nextEndNanos = 0;
         for (int millis = 0; millis < 60_000; millis++, now += MILLISECOND) {
             if (now >= syncEndNanos) {
-                syncEndNanos = Math.max(now, nextEndNanos);
+                double weight = Math.min(1, (now - syncStartNanos) / 250e6);
+                diskDelayNanos += (long) (weight * (now - syncStartNanos - diskDelayNanos));
+                syncStartNanos = now;
+                syncEndNanos = nextEndNanos;
                 nextEndNanos = syncEndNanos
                         + (millis < 5_000 ? 2 : (long) Math.exp(random.nextGaussian(3, 0.9))) * MILLISECOND;
             }
@@ -79,10 +88,11 @@ class WriteWindowTest {
                 window.opened(WRITE_BYTES);
                 open.add(new Open(now, nextEndNanos));
             }
-            mostWaiting = millis < 5_000 ? 0 : Math.max(mostWaiting, waiting);
+            mostWaiting = Math.max(mostWaiting, waiting);
         }
 
-        assertThat(mostWaiting).isZero();
+        // One write comes each millisecond. With no allowance for the disk, they queue for many seconds.
+        assertThat(mostWaiting).isLessThan(250);
     }
 
     private void finishWrites() {

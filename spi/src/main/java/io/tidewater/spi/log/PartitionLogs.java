@@ -25,6 +25,11 @@ public interface PartitionLogs {
     /** Whether a write would be sequenced now. If not, it is refused, or waits for a recovery without adding to the log's work. */
     boolean serves(long tableId, int partition);
 
+    /** How much longer this node's recent syncs took than their bytes explain. Fewer writes at a time would not shorten that. */
+    default long diskDelayNanos() {
+        return 0;
+    }
+
     /**
      * Settles a write. A written one is reported as durable once a quorum of the replicas knows so. One that is not written has
      * a replicated fence.
