@@ -19,8 +19,8 @@ public final class Trimmer {
     /** Writing more than this in one step would show in acknowledgments. */
     private static final long STEP_BYTES = 512L << 10;
 
-    /** Minutes of a node's log in a large cluster. A busy node's whole need would double its log, and the pages cached for it. */
-    private static final int MAX_WANTED_ALLOWANCES = 6;
+    /** Minutes of a node's log in a large cluster. A busy node's whole need would be several times its log, and the pages cached for it. */
+    private static final int MAX_WANTED_ALLOWANCES = 3;
 
     private final Wal wal;
     private final Backlog backlog;

@@ -81,7 +81,7 @@ class BudgetTest {
             rowsKeptAnyway = hasFirstRow.test(2) ? rowsWritten : rowsKeptAnyway;
         } while (hasFirstRow.test(1) && rowsWritten < 100 * rowsKeptAnyway);
 
-        // Half of the budget is five times the window and a segment.
+        // The log may keep three times the window and a segment, which is within half of the budget.
         assertThat(rowsWritten).isBetween(3 * rowsKeptAnyway, 8 * rowsKeptAnyway);
     }
 
