@@ -1,6 +1,5 @@
 package io.tidewater.log;
 
-import io.tidewater.log.wal.FileDisk;
 import io.netty.buffer.ByteBufUtil;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -18,6 +17,7 @@ import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.log.protocol.Call;
 import io.tidewater.log.protocol.LogNode;
 import io.tidewater.log.replica.HotReader;
+import io.tidewater.log.wal.FileDisk;
 import io.tidewater.spi.log.LedPartition;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.PartitionLogs;

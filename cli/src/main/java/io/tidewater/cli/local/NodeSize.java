@@ -38,8 +38,10 @@ record NodeSize(int cores, long memoryBytes) {
     /** With one processor the JVM would choose a collector whose pauses outlast a lease. */
     List<String> jvmFlags() {
         long heapBytes = memoryBytes / 8 * 3;
-        List<String> flags = new ArrayList<>(List.of("-Xmx" + (heapBytes >> 20) + "m", "-XX:ActiveProcessorCount=" + Math.max(2, cores)));
-        // Such a heap would get smaller regions, and each array of half a region starts a marking cycle. See journal/burst-tails.md.
+        List<String> flags = new ArrayList<>(
+                List.of("-Xmx" + (heapBytes >> 20) + "m", "-XX:ActiveProcessorCount=" + Math.max(2, cores)));
+        // Such a heap would get smaller regions, and each array of half a region starts a marking cycle. See
+        // journal/burst-tails.md.
         if (heapBytes >= 1L << 30 && heapBytes <= 4L << 30) {
             flags.add("-XX:G1HeapRegionSize=4m");
         }

@@ -69,7 +69,10 @@ public final class FairLogs implements PartitionLogs, AutoCloseable {
         this.logs = logs;
         this.maxWaitingBytes = node.bytesFor(MemoryShare.WAITING_WRITES);
         this.window = new WriteWindow(
-                MIN_WINDOW_BYTES_PER_CORE * node.cores(), node.bytesFor(MemoryShare.WRITE_WINDOW), logs::diskDelayNanos, System.nanoTime());
+                MIN_WINDOW_BYTES_PER_CORE * node.cores(),
+                node.bytesFor(MemoryShare.WRITE_WINDOW),
+                logs::diskDelayNanos,
+                System.nanoTime());
         this.refusals = node.metrics()
                 .counter("log_refusals_total{cause=\"busy\"}", "Writes refused before they were sequenced");
         node.metrics().gauge("write_queue_bytes", "Writes that wait for their turn at the log", this::waitingBytes);

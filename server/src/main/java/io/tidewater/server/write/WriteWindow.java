@@ -1,6 +1,7 @@
 package io.tidewater.server.write;
 
 import java.util.function.LongSupplier;
+
 /**
  * How many bytes of writes may be on their way through the log. Whatever is short, be it CPU, disk or network on any replica,
  * shows as a standing queue: even the quickest write of a period is late. The window then shrinks, so that the queue forms
