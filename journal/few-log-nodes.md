@@ -40,6 +40,6 @@ The ring keeps no target size: each zone has as many places as the fullest. A lo
 ## The price
 
 - The ring never shrinks by itself.
-- It takes 30 s of pressure to grow, and then the moves. A sudden load beyond 64 nodes is refused for that long, and new log nodes are cold.
+- It takes a minute short of CPU to grow, and then the moves. A sudden load beyond 64 nodes is refused for that long, and new log nodes are cold.
 - An outage of the store fills 64 disks and not 300, until the ring has grown. Growing copies the backlog of the partitions that move.
 - A killed log node stalls a 66th of the producers, and not a 300th.

@@ -178,7 +178,7 @@ public final class Node implements AutoCloseable {
                 "Watching the CPU and the backlog",
                 timer,
                 Pressure.PERIOD_MILLIS,
-                new Pressure(own.cores(), Pressure::workMillis, log::fill, control::reportPressed));
+                new Pressure(Pressure.cpuShare(own.cores()), log::fill, control::reportPressed));
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);
         Tables tables = new Tables(interposer.clusterForTables(cluster));

@@ -9,6 +9,7 @@ import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
 import io.tidewater.control.state.Feed;
 import io.tidewater.spi.cluster.Member;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -205,12 +206,9 @@ final class Roster implements Health {
 
     /** Writes the verdicts, and what the nodes say of themselves, into the members. */
     void updateMembers(Draft draft) {
-        // When many are impaired, as in an outage of the store, moving work would help nobody.
-        long impaired = contacts.values().stream()
-                .map(Contact::report)
-                .filter(report -> report != null && report.impaired())
-                .count();
-        boolean relievesImpaired = 3 * impaired <= contacts.size();
+        // When many are impaired, as in an outage of the store, moving work would help nobody. Those outside the ring
+        // may not notice one.
+        boolean relievesImpaired = areFewImpaired(contacts.keySet()) && areFewImpaired(draft.ring());
         boolean publishes = nowMillis - caughtUpPublishedAtMillis >= Timing.publishCaughtUpMillis(contacts.size());
         caughtUpPublishedAtMillis = publishes ? nowMillis : caughtUpPublishedAtMillis;
         draft.members().replaceAll((nodeId, member) -> {
@@ -243,11 +241,7 @@ final class Roster implements Health {
 
     /** Whether a quarter of these nodes are short of CPU or room. Fewer would be a skew, which more nodes do not mend. */
     boolean areManyPressed(List<String> nodeIds) {
-        long pressed = nodeIds.stream()
-                .filter(nodeId -> matches(
-                        nodeId,
-                        contact -> contact.report() != null && contact.report().pressed()))
-                .count();
+        long pressed = count(nodeIds, Report::pressed);
         return pressed > 0 && 4 * pressed >= nodeIds.size();
     }
 
@@ -320,6 +314,16 @@ final class Roster implements Health {
     @Override
     public boolean areNodesArriving() {
         return nowMillis - arrivedAtMillis < ARRIVAL_MILLIS;
+    }
+
+    private boolean areFewImpaired(Collection<String> nodeIds) {
+        return 3 * count(nodeIds, Report::impaired) <= nodeIds.size();
+    }
+
+    private long count(Collection<String> nodeIds, Predicate<Report> says) {
+        return nodeIds.stream()
+                .filter(nodeId -> matches(nodeId, contact -> contact.report() != null && says.test(contact.report())))
+                .count();
     }
 
     private long extraMillis(String nodeId) {

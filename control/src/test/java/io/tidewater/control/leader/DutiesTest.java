@@ -94,6 +94,17 @@ class DutiesTest {
         assertThat(withRole(cluster, QUERY)).isEqualTo(holders(cluster));
     }
 
+    @Test
+    void anOutageThatOnlyTheRingNoticesTakesNoNodeOutOfService() {
+        Simulation cluster = withTable(60, 12);
+
+        cluster.state().ring().forEach(id -> cluster.nodes.get(id).link.setImpaired(true));
+        cluster.settle();
+
+        assertThat(cluster.state().members().values()).allMatch(member -> member.state() == Member.State.UP);
+        assertEven(cluster, 12);
+    }
+
     private static Map<String, Long> zonesOf(Simulation cluster, Collection<String> nodeIds) {
         return nodeIds.stream()
                 .collect(

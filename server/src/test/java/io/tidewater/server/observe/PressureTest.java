@@ -5,25 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class PressureTest {
-    private long workMillis;
+    private double cpuShare;
     private double fill;
     private boolean pressed;
-    private final Pressure pressure = new Pressure(2, () -> workMillis, () -> fill, value -> pressed = value);
+    private final Pressure pressure = new Pressure(() -> cpuShare, () -> fill, value -> pressed = value);
 
     @Test
-    void onlyALastingShortageOfCpuOrRoomCounts() {
-        assertThat(after(20, 1.2)).isFalse();
-        assertThat(after(5, 1.9)).isFalse();
-        assertThat(after(1, 1.9)).isTrue();
-        assertThat(after(1, 0.5)).isFalse();
+    void aShortageOfCpuCountsOnceItLastsAndOneOfRoomAtOnce() {
+        assertThat(after(20, 0.6)).isFalse();
+        assertThat(after(11, 0.9)).isFalse();
+        assertThat(after(1, 0.9)).isTrue();
+        assertThat(after(1, 0.3)).isFalse();
 
-        fill = 0.3;
-        assertThat(after(6, 0.5)).isTrue();
+        fill = 0.4;
+        assertThat(after(1, 0.3)).isTrue();
     }
 
-    private boolean after(int periods, double cores) {
+    private boolean after(int periods, double share) {
+        cpuShare = share;
         for (int period = 0; period < periods; period++) {
-            workMillis += (long) (cores * Pressure.PERIOD_MILLIS);
             pressure.run();
         }
         return pressed;
