@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the calls that any node can take: spreads them, avoids nodes that do not answer, and retries. */
 final class Nodes {
@@ -72,6 +74,9 @@ final class Nodes {
     /** It only grows. Its order is this client's own, so that clients which use few nodes use different ones. */
     private volatile List<String> addresses;
 
+    /** Those of them that the cluster last named for reads, or null while any will do. */
+    private volatile @Nullable List<String> readers;
+
     Nodes(List<String> seeds, Links links, NodeHealth health, Duration timeout) {
         this.addresses = List.copyOf(seeds);
         this.urgent = links;
@@ -101,9 +106,18 @@ final class Nodes {
         long dueNanos = relearnNanos.get();
         if (nowNanos - dueNanos >= 0 && relearnNanos.compareAndSet(dueNanos, nowNanos + RELEARN_NANOS)) {
             call(ClientProtocol.NODES, _ -> Empty.VALUE, Retry.IMPATIENTLY, Duration.ofNanos(RELEARN_NANOS))
-                    .thenAccept(answer -> learn(List.of(answer.value())));
+                    .thenAccept(answer -> learnReaders(List.of(answer.value())));
         }
-        return answeringFrom(Math.floorMod(round, Math.min(count, addresses.size())));
+        List<String> known = Objects.requireNonNullElse(readers, addresses);
+        String chosen = answeringFrom(known, Math.floorMod(round, Math.min(count, known.size())));
+        return health.isSuspect(chosen) ? answeringFrom(addresses, round) : chosen;
+    }
+
+    private synchronized void learnReaders(List<String> named) {
+        learn(named);
+        readers = named.isEmpty()
+                ? null
+                : addresses.stream().filter(Set.copyOf(named)::contains).toList();
     }
 
     /** A result whose later pages come from the node that gave the first. */
@@ -157,15 +171,14 @@ final class Nodes {
 
     private String choose(Retry retry) {
         if (retry != Retry.IMPATIENTLY) {
-            return answeringFrom(turn.getAndIncrement());
+            return answeringFrom(addresses, turn.getAndIncrement());
         }
         int quick = quickTurn.getAndIncrement();
-        return answeringFrom(quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS);
+        return answeringFrom(addresses, quick / CALLS_BEFORE_MOVING_ON + quick % NODES_FOR_QUICK_CALLS);
     }
 
     /** A suspect's share goes to the next few, and not to its neighbour alone. */
-    private String answeringFrom(int index) {
-        List<String> known = addresses;
+    private String answeringFrom(List<String> known, int index) {
         String first = known.get(Math.floorMod(index, known.size()));
         if (!health.isSuspect(first)) {
             return first;

@@ -131,15 +131,12 @@ final class Builder implements Holding {
         if (cut.schemaVersion() != wanted.topic().subject.schemaVersion() || built.isDone()) {
             throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The table has been altered");
         }
-        Subject subject = wanted.topic().subject;
-        long since = wanted.since() < Subject.ALWAYS / 2
-                ? wanted.since()
-                : wanted.since() - SLACK_MICROS / subject.microsPerTime();
+        long since = wanted.topic().subject.earlier(wanted.since(), SLACK_MICROS);
         Mirror mirror = follow(cut.positions(), since);
         long beganMillis = Threads.nowMillis();
         CompletableFuture<Void> weighed = new CompletableFuture<>();
         loop.schedule(
-                () -> mirror.find(WaitingReads.Read.until(
+                () -> mirror.find(new WaitingReads.Read(
                         new Wanted(wanted.topic(), new long[0], wanted.since()),
                         _ -> weighed.complete(null),
                         System.nanoTime() + WEIGHING_NANOS)),

@@ -1,6 +1,7 @@
 package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
+import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.spi.node.Peers;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,18 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes reads to the owners of their shards. The mirrors' thread owns it. */
 final class Errands {
-    /** No read waits longer for one round. */
-    static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** An owner says after this long that its round is late. */
+    static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long FIND_MILLIS = 6_000;
+    private static final long FIND_MILLIS = 2_500;
     private static final int MAX_PARKED = 1 << 14;
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An owner's twin is asked too once it takes twice as long as is usual, and at least this long. */
     private static final long LEAST_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** With nobody left to ask, a read may take the general path after this much more. */
-    private static final long LAST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** Where there are no twins the general path is cheap, and a read takes it after this much more. */
+    private static final long LONE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** With fewer reads a second, most would open a connection to their owner, or find it cold. They go through a hub. */
     private static final int DIRECT_READS_PER_SECOND = 20;
@@ -35,10 +36,10 @@ final class Errands {
         final List<String> owners;
         long restUntilNanos = System.nanoTime();
 
-        /** While its owners' mirror is coming, the reads that the {@link Trickle} holds back wait here. */
+        /** Reads wait here while its owners have prospects but no answer. */
         private final Queue<WaitingReads.Read> parked = new ArrayDeque<>();
 
-        private boolean isComing;
+        private Prospect prospect = Prospect.NONE;
 
         Shard(Topic topic, List<String> owners) {
             this.topic = topic;
@@ -54,8 +55,8 @@ final class Errands {
     private final Rate rate = new Rate(System.nanoTime());
     private long usualNanos;
 
-    Errands(Sources sources, EventExecutor loop, Routes routes, Trickle trickle) {
-        this.trickle = trickle;
+    Errands(Sources sources, EventExecutor loop, Routes routes) {
+        this.trickle = new Trickle(() -> sources.cluster().state().members().size(), System.nanoTime());
         this.sources = sources;
         this.peers = sources.node().peers();
         this.loop = loop;
@@ -65,11 +66,24 @@ final class Errands {
 
     void run(Shard shard, WaitingReads.Read read) {
         rate.add(1);
-        if (!shard.isComing || trickle.tryPass(System.nanoTime())) {
-            new Errand(shard, read, shard.isComing).askNext();
+        dispatch(shard, read, false);
+    }
+
+    private void dispatch(Shard shard, WaitingReads.Read read, boolean isScout) {
+        if (mayLeave(shard.prospect, read)) {
+            new Errand(shard, read, shard.prospect == Prospect.BUILDING).askNext();
+        } else if (isScout) {
+            new Errand(shard, read, false).askNext();
         } else {
             park(shard, read);
         }
+    }
+
+    private boolean mayLeave(Prospect prospect, WaitingReads.Read read) {
+        long now = System.nanoTime();
+        return prospect == Prospect.NONE
+                || now - read.untilNanos() >= 0
+                || (prospect == Prospect.BUILDING && trickle.tryPass(now));
     }
 
     private void park(Shard shard, WaitingReads.Read read) {
@@ -84,15 +98,8 @@ final class Errands {
     private void retry(Shard shard) {
         List<WaitingReads.Read> waiting = List.copyOf(shard.parked);
         shard.parked.clear();
-        long now = System.nanoTime();
         for (int index = 0; index < waiting.size(); index++) {
-            WaitingReads.Read read = waiting.get(index);
-            boolean mayLeave = now - read.untilNanos() >= 0 || (shard.isComing && trickle.tryPass(now));
-            if (mayLeave || !shard.isComing || index == 0) {
-                new Errand(shard, read, mayLeave).askNext();
-            } else {
-                park(shard, read);
-            }
+            dispatch(shard, waiting.get(index), index == 0);
         }
     }
 
@@ -114,49 +121,51 @@ final class Errands {
     private final class Errand {
         private final Shard shard;
         private final WaitingReads.Read read;
-        private final boolean mayLeave;
+
+        /** Whether the {@link Trickle} has let it pass already. */
+        private final boolean hasPassed;
+
         private final int first = ThreadLocalRandom.current().nextInt(2);
 
         private final long beganNanos = System.nanoTime();
         private int asked;
         private int refused;
         private int leastRestMillis = Integer.MAX_VALUE;
-        private boolean isComing;
+        private Prospect prospect = Prospect.NONE;
         private boolean done;
         private @Nullable Future<?> timer;
 
-        Errand(Shard shard, WaitingReads.Read read, boolean mayLeave) {
+        Errand(Shard shard, WaitingReads.Read read, boolean hasPassed) {
             this.shard = shard;
             this.read = read;
-            this.mayLeave = mayLeave;
+            this.hasPassed = hasPassed;
         }
 
         void askNext() {
             cancelTimer();
             if (asked == shard.owners.size()) {
-                leaveOrWait();
+                leaveOrPark();
                 return;
             }
             // Each owner has its own row of hubs, so that no one node carries both questions.
             int side = (first + asked++) % shard.owners.size();
             long lateNanos = Math.max(LEAST_LATE_NANOS, 2 * usualNanos);
-            timer = loop.schedule(
-                    this::askNext,
-                    asked < shard.owners.size() ? lateNanos : lateNanos + LAST_WAIT_NANOS,
-                    TimeUnit.NANOSECONDS);
+            if (asked < shard.owners.size()) {
+                timer = loop.schedule(this::askNext, lateNanos, TimeUnit.NANOSECONDS);
+            } else if (asked == 1) {
+                timer = loop.schedule(this::askNext, lateNanos + LONE_WAIT_NANOS, TimeUnit.NANOSECONDS);
+            } else {
+                timer = loop.schedule(() -> end(null), read.untilNanos() - System.nanoTime(), TimeUnit.NANOSECONDS);
+            }
             call(shard.owners.get(side), read.wanted(), side).whenCompleteAsync((reply, _) -> hear(reply), loop);
         }
 
-        private void leaveOrWait() {
-            long now = System.nanoTime();
-            boolean isHopeless = refused == asked && !isComing;
-            if (isHopeless || mayLeave || now - read.untilNanos() >= 0 || trickle.tryPass(now)) {
+        private void leaveOrPark() {
+            if ((hasPassed && prospect == Prospect.BUILDING) || mayLeave(prospect, read)) {
                 end(null);
-            } else if (refused == asked) {
+            } else {
                 done = true;
                 park(shard, read);
-            } else {
-                timer = loop.schedule(this::askNext, RETRY_NANOS, TimeUnit.NANOSECONDS);
             }
         }
 
@@ -167,14 +176,16 @@ final class Errands {
             if (reply != null && reply.found() != null) {
                 usualNanos +=
                         (Math.min(System.nanoTime() - beganNanos, 2 * usualNanos + LEAST_LATE_NANOS) - usualNanos) / 16;
-                shard.isComing = false;
+                shard.prospect = Prospect.NONE;
                 end(reply.found());
                 return;
             }
             leastRestMillis = Math.min(leastRestMillis, reply == null ? 0 : reply.restMillis());
-            isComing |= reply != null && reply.isComing();
+            if (reply != null && reply.prospect().compareTo(prospect) > 0) {
+                prospect = reply.prospect();
+            }
             if (++refused == shard.owners.size()) {
-                shard.isComing = isComing;
+                shard.prospect = prospect;
                 shard.restUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(leastRestMillis);
             }
             if (refused == asked) {

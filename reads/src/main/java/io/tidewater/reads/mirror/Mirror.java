@@ -36,6 +36,9 @@ final class Mirror implements Holding {
     /** It asks, even without reads, once about this much is new, so that no read's round has much to carry. */
     private static final long KEEP_UP_BYTES = 256 << 10;
 
+    private static final long MAX_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final Topic topic;
     final long incarnation;
 
@@ -57,6 +60,7 @@ final class Mirror implements Holding {
     private long since;
     private long beganNanos = System.nanoTime();
     private long halfNanos;
+    private long refreshedNanos;
     private boolean inRound;
     private int sweptPart;
     private volatile @Nullable TidewaterException failure;
@@ -114,6 +118,11 @@ final class Mirror implements Holding {
         }
     }
 
+    /** Whether its round is stuck because no other node answers this one. The general path then sends the client elsewhere. */
+    boolean isCutOff(long nowNanos) {
+        return inRound && Math.min(nowNanos - beganNanos, nowNanos - puller.heardNanos()) >= CUT_OFF_NANOS;
+    }
+
     /** The next step of another node's copy. Null if that cannot go on from its place. */
     MirrorProtocol.@Nullable Step stepAfter(String node, Changes.Place place) {
         Changes.Update update = rows == null ? null : changes.after(node, place, rows, System.nanoTime());
@@ -147,6 +156,7 @@ final class Mirror implements Holding {
     private void begin() {
         beganNanos = System.nanoTime();
         halfNanos = 0;
+        refreshedNanos = beganNanos;
         reads.beginRound();
         rounds.begin(beganNanos);
         poll = puller.loop.schedule(this::poll, puller.lateNanos(), TimeUnit.NANOSECONDS);
@@ -156,9 +166,14 @@ final class Mirror implements Holding {
     private void poll() {
         if (failure == null && rounds.isOpen()) {
             long now = System.nanoTime();
-            reads.giveUp(read -> read.leaves(now, puller.trickle));
+            boolean isCutOff = isCutOff(now);
+            reads.giveUp(read -> isCutOff || now - read.untilNanos() >= 0);
+            if (now - refreshedNanos >= puller.keepUpNanos()) {
+                refreshedNanos = now;
+                rounds.refresh();
+            }
             // The leader of a partition that is failing over is not worth asking a hundred times a second.
-            long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 2, Puller.MAX_LATE_NANOS);
+            long gapNanos = Math.clamp((now - beganNanos) / 8, puller.lateNanos() / 2, MAX_POLL_NANOS);
             poll = puller.loop.schedule(this::poll, gapNanos, TimeUnit.NANOSECONDS);
             rounds.poll();
             ask();

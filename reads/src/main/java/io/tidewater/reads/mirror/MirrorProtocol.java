@@ -30,11 +30,17 @@ final class MirrorProtocol {
 
     record Find(String owner, Wanted wanted) {}
 
-    /**
-     * @param restMillis for how long the owner will have no mirror that could answer
-     * @param isComing whether its mirror is only late, or being made
-     */
-    record Reply(@Nullable Found found, int restMillis, boolean isComing) {}
+    /** What a read that an owner has not answered can hope for, from least to most. */
+    enum Prospect {
+        NONE,
+        /** The owner is making a mirror. */
+        BUILDING,
+        /** Its round waits for a leader, as the general path would. */
+        LATE
+    }
+
+    /** @param restMillis for how long the owner will have no mirror that could answer */
+    record Reply(@Nullable Found found, int restMillis, Prospect prospect) {}
 
     /** @param asksToBuild whether the donor is to make such a mirror if it has none */
     record Copying(Pull wanted, Changes.Place place, boolean asksToBuild) {}
@@ -190,7 +196,7 @@ final class MirrorProtocol {
 
     private static void encodeReply(Reply reply, ByteBuf out) {
         Found found = reply.found();
-        out.writeInt(reply.restMillis()).writeBoolean(reply.isComing());
+        out.writeInt(reply.restMillis()).writeByte(reply.prospect().ordinal());
         if (found != null) {
             Codecs.BYTES.encode(found.cut().bytes(), out);
             ROWS.encode(found.rows(), out.writeLong(found.since()));
@@ -199,10 +205,10 @@ final class MirrorProtocol {
 
     private static Reply decodeReply(ByteBuf in) {
         int restMillis = in.readInt();
-        boolean isComing = in.readBoolean();
+        Prospect prospect = Prospect.values()[in.readByte()];
         Found found = in.isReadable()
                 ? new Found(Token.ofBytes(Codecs.BYTES.decode(in)), in.readLong(), ROWS.decode(in))
                 : null;
-        return new Reply(found, restMillis, isComing);
+        return new Reply(found, restMillis, prospect);
     }
 }

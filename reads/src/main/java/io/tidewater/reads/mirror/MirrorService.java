@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.wire.Method;
+import io.tidewater.reads.mirror.MirrorProtocol.Prospect;
 import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.Member;
@@ -22,9 +23,6 @@ public final class MirrorService implements AutoCloseable {
     /** A node that wants a copy stands for so many reads that its owner builds a mirror at once. */
     private static final int COPY_WEIGHT = 1_000;
 
-    /** After this long a read may try the general path, which names what is missing. */
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     private final Sources sources;
     private final EventExecutor loop;
     private final Threads loaders = Threads.platform("mirror-load", 2);
@@ -39,9 +37,9 @@ public final class MirrorService implements AutoCloseable {
         this.sources = sources;
         this.loop = sources.node().peers().loopOf(Method.Lane.READS);
         Routes routes = new Routes(sources.node().nodeId());
-        Puller puller = new Puller(sources, loop, routes);
-        this.mirrors = new Mirrors(sources, puller, loaders);
-        this.errands = new Errands(sources, loop, routes, puller.trickle);
+
+        this.mirrors = new Mirrors(sources, new Puller(sources, loop, routes), loaders);
+        this.errands = new Errands(sources, loop, routes);
         sources.node().peers().serve(MirrorProtocol.FIND, (wanted, _) -> findAsOwner(wanted));
         sources.node()
                 .peers()
@@ -72,8 +70,7 @@ public final class MirrorService implements AutoCloseable {
         Mirror mirror = mirrors.having(wanted.topic(), wanted.since(), ownsAll ? owners.size() : 0);
         long now = System.nanoTime();
         if (mirror != null) {
-            mirror.find(new WaitingReads.Read(
-                    wanted, listener, now + PATIENCE_NANOS, now + Math.min(Errands.WAIT_NANOS, spareNanos)));
+            mirror.find(new WaitingReads.Read(wanted, listener, now + spareNanos));
             return;
         }
         Errands.Shard shard = shardOf(wanted, shards);
@@ -82,7 +79,7 @@ public final class MirrorService implements AutoCloseable {
         } else {
             errands.run(
                     shard,
-                    WaitingReads.Read.until(
+                    new WaitingReads.Read(
                             new Wanted(shard.topic, wanted.keys(), wanted.since()), listener, now + spareNanos));
         }
     }
@@ -94,16 +91,17 @@ public final class MirrorService implements AutoCloseable {
         if (mirror == null) {
             // A mirror that starts too late for this read may still serve others.
             int restMillis = mirrors.serving(topic) == null ? mirrors.restMillis(topic) : 0;
-            return CompletableFuture.completedFuture(
-                    new MirrorProtocol.Reply(null, restMillis, mirrors.isComing(topic)));
+            Prospect prospect = mirrors.isComing(topic) ? Prospect.BUILDING : Prospect.NONE;
+            return CompletableFuture.completedFuture(new MirrorProtocol.Reply(null, restMillis, prospect));
         }
         CompletableFuture<MirrorProtocol.Reply> reply = new CompletableFuture<>();
         long untilNanos = System.nanoTime() + Errands.WAIT_NANOS;
-        mirror.find(WaitingReads.Read.until(
-                wanted,
-                found -> reply.complete(
-                        new MirrorProtocol.Reply(found, 0, found == null && System.nanoTime() - untilNanos >= 0)),
-                untilNanos));
+        Found.Listener listener = found -> {
+            long now = System.nanoTime();
+            boolean isLate = found == null && now - untilNanos >= 0 && !mirror.isCutOff(now);
+            reply.complete(new MirrorProtocol.Reply(found, 0, isLate ? Prospect.LATE : Prospect.NONE));
+        };
+        mirror.find(new WaitingReads.Read(wanted, listener, untilNanos));
         return reply;
     }
 

@@ -55,7 +55,7 @@ final class Mirrors {
 
     Mirrors(Sources sources, Puller puller, Executor loaders) {
         this.loop = puller.loop;
-        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS);
+        this.maxBytes = sources.node().bytesFor(MemoryShare.MIRRORS) - PullServer.sharedBytes(sources.node());
         this.tools = new Builder.Tools(
                 sources,
                 puller,

@@ -16,10 +16,14 @@ import io.tidewater.scan.cache.Caches;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.node.MemoryShare;
+import io.tidewater.spi.node.NodeContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Gives mirrors the new rows of the partitions that this node leads, or follows for a leader that is late. */
 final class PullServer {
@@ -30,16 +34,29 @@ final class PullServer {
     private static final long SURVIVAL_MILLIS = 1_000;
     private static final byte[] NO_ENTRIES = new byte[0];
 
+    /** Shared extracts start this much earlier than the pull that makes them, since the shards' mirrors start at different times. */
+    private static final long SHARED_SLACK_MICROS = TimeUnit.MINUTES.toMicros(2);
+
+    private record Division(Topic whole, int shardCount) {}
+
     private final Sources sources;
     private final EventExecutor loop;
 
     // Owned by the loop.
     private final Cache<Topic, Extractor> extractors = Caches.ofCount(64);
     private final Bytes entries = new Bytes();
+    private final Cache<Division, Extracts> shared = Caches.ofCount(64);
+    private final Extracts.Budget sharedBudget;
 
     PullServer(Sources sources, EventExecutor loop) {
+        this.sharedBudget = new Extracts.Budget(sharedBytes(sources.node()));
         this.sources = sources;
         this.loop = loop;
+    }
+
+    /** What it takes of the mirrors' memory. */
+    static long sharedBytes(NodeContext node) {
+        return node.bytesFor(MemoryShare.MIRRORS) / 16;
     }
 
     /** A failure that is not transient means that the mirror cannot go on. */
@@ -91,6 +108,53 @@ final class PullServer {
     }
 
     private Rounds.Answer read(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
+        boolean isShared = pull.topic().subject.shardCount() > 1
+                && part.leader().equals(sources.node().nodeId());
+        Rounds.Answer answer = isShared ? readShared(pull, part, through) : null;
+        return answer == null ? readAlone(pull, part, through) : answer;
+    }
+
+    private Rounds.@Nullable Answer readShared(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
+        Subject subject = pull.topic().subject;
+        Topic whole = pull.topic().whole();
+        Extracts extracts = Caches.getOrCompute(
+                shared,
+                new Division(whole, subject.shardCount()),
+                () -> new Extracts(whole.layout, subject.shardCount(), sharedBudget));
+        long since = subject.earlier(pull.since(), SHARED_SLACK_MICROS);
+        for (int index = 0; index < through.length; index++) {
+            // A position that is only the mirror's own has not been proved here.
+            if (through[index] > part.after()[index]) {
+                extend(extracts, whole, part.partitions()[index], through[index], since);
+            }
+        }
+        entries.at = 0;
+        return extracts.answer(subject.shard(), pull.since(), part, through, entries);
+    }
+
+    private void extend(Extracts extracts, Topic whole, int partition, long through, long since) {
+        long end = extracts.endFor(partition, through);
+        if (end >= through) {
+            return;
+        }
+        PositionRanges lacking = PositionRanges.of(partition, end, through);
+        try (HotRows rows = sources.hotTier().pin(whole.subject.tableId(), lacking, STEP_BYTES)) {
+            if (rows.covered().equals(lacking)) {
+                extract(whole, rows, since);
+                extracts.append(partition, through, since, entries);
+            } else {
+                extracts.restart(partition, through);
+            }
+        }
+    }
+
+    private void extract(Topic topic, HotRows rows, long since) {
+        entries.at = 0;
+        Caches.getOrCompute(extractors, topic, () -> new Extractor(topic.layout))
+                .addHot(rows.batches(), since, entries);
+    }
+
+    private Rounds.Answer readAlone(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
         PositionRanges.Builder ranges = new PositionRanges.Builder();
         for (int index = 0; index < through.length; index++) {
             ranges.add(part.partitions()[index], part.after()[index], through[index]);
@@ -114,9 +178,7 @@ final class PullServer {
             if (range == 0 || range < covered.size()) {
                 throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
             }
-            entries.at = 0;
-            Caches.getOrCompute(extractors, pull.topic(), () -> new Extractor(pull.topic().layout))
-                    .addHot(rows.batches(), pull.since(), entries);
+            extract(pull.topic(), rows, pull.since());
             return new Rounds.Answer(through, covered.equals(wanted), Arrays.copyOf(entries.array, entries.at));
         }
     }

@@ -2,6 +2,7 @@ package io.tidewater.reads.mirror;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.wire.Method;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Peers;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts the rounds of all of a node's mirrors, and carries their questions, directly or through hubs. The mirrors' thread owns it. */
 final class Puller {
-    static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -39,7 +40,7 @@ final class Puller {
     }
 
     final EventExecutor loop;
-    final Trickle trickle;
+
     private final Sources sources;
     private final Peers peers;
     private final Routes routes;
@@ -50,6 +51,7 @@ final class Puller {
     private final LongAdder followerAsks;
     private final LongAdder reroutes;
     private long usualNanos;
+    private volatile long heardNanos = System.nanoTime();
 
     Puller(Sources sources, EventExecutor loop, Routes routes) {
         this.sources = sources;
@@ -59,7 +61,7 @@ final class Puller {
         own = new PullServer(sources, loop);
         hub = new Hub(loop, () -> routes().tickNanos(), this::callDirectly);
         starts = new Ticks(loop);
-        trickle = new Trickle(this::nodeCount, System.nanoTime());
+
         peers.serve(MirrorProtocol.PULL, (question, _) -> own.pull(question.pull(), question.part()));
         peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> hub.pass(question));
         Metrics metrics = sources.node().metrics();
@@ -77,6 +79,11 @@ final class Puller {
     /** Others are asked once an answer takes this long. It follows the median leader, since among hundreds one is always slow. */
     long lateNanos() {
         return Math.clamp(2 * usualNanos, MIN_LATE_NANOS, MAX_LATE_NANOS);
+    }
+
+    /** When another node last answered a question. */
+    long heardNanos() {
+        return heardNanos;
     }
 
     /** Half of a round's partitions were proved in this time. */
@@ -109,7 +116,17 @@ final class Puller {
         return isSelf(question.node())
                 ? CompletableFuture.completedFuture(question)
                         .thenComposeAsync(_ -> own.pull(question.pull(), question.part()), loop)
-                : peers.call(question.node(), MirrorProtocol.PULL, question, CALL_MILLIS);
+                : call(question.node(), MirrorProtocol.PULL, question, CALL_MILLIS);
+    }
+
+    private CompletableFuture<Rounds.Answer> call(
+            String node,
+            Method<MirrorProtocol.Addressed, Rounds.Answer> method,
+            MirrorProtocol.Addressed question,
+            long timeoutMillis) {
+        CompletableFuture<Rounds.Answer> answer = peers.call(node, method, question, timeoutMillis);
+        answer.thenRun(() -> heardNanos = System.nanoTime());
+        return answer;
     }
 
     private boolean isSelf(String node) {
@@ -138,20 +155,20 @@ final class Puller {
         }
 
         void begin(List<Rounds.Ask> asks) {
-            sending.begin(asks, System.nanoTime()).forEach(this::call);
+            sending.begin(asks, System.nanoTime()).forEach(this::send);
             watch();
         }
 
         private void callAgain(List<Sending.Leg> legs) {
             reroutes.add(legs.size());
-            legs.forEach(this::call);
+            legs.forEach(this::send);
         }
 
-        private void call(Sending.Leg leg) {
+        private void send(Sending.Leg leg) {
             MirrorProtocol.Addressed question = MirrorProtocol.Addressed.of(pull, leg.ask());
             (isSelf(leg.hub())
                             ? hub.pass(question)
-                            : peers.call(leg.hub(), MirrorProtocol.PASS_PULL, question, CALL_MILLIS + HUB_MILLIS))
+                            : call(leg.hub(), MirrorProtocol.PASS_PULL, question, CALL_MILLIS + HUB_MILLIS))
                     .whenCompleteAsync((answer, failure) -> hear(leg, answer, failure), loop);
         }
 

@@ -51,6 +51,9 @@ final class Rounds {
     private final long[] positions;
     private final BitSet open = new BitSet();
 
+    /** Those whose leaders are to be asked again although the round has their proof. */
+    private final BitSet stale = new BitSet();
+
     /** A source has one question at a time, which bounds what waits for a frozen node. */
     private final Map<Source, Long> askedAtNanos = new HashMap<>();
 
@@ -93,6 +96,7 @@ final class Rounds {
         beganNanos = nowNanos;
         resting.clear();
         open.set(0, positions.length);
+        stale.clear();
     }
 
     boolean mayAskAgain(Source source) {
@@ -102,6 +106,12 @@ final class Rounds {
     /** Lets the sources that gave nothing be asked again. */
     void poll() {
         polls++;
+        resting.clear();
+    }
+
+    /** Has every leader asked once more, so that the mirror keeps up with the others while the round waits for one. */
+    void refresh() {
+        stale.set(0, positions.length);
         resting.clear();
     }
 
@@ -115,13 +125,14 @@ final class Rounds {
         long patienceNanos = awaited > Math.max(FEW_LEADERS, byLeader.size() / 16) ? 8 * lateNanos : lateNanos;
         List<Ask> asks = new ArrayList<>();
         byLeader.forEach((leader, led) -> {
-            int[] wanted = only(led, open::get);
-            if (wanted.length == 0) {
+            int[] ofLeader = only(led, partition -> open.get(partition) || stale.get(partition));
+            if (ofLeader.length == 0) {
                 return;
             }
+            int[] wanted = only(ofLeader, open::get);
             Source own = new Source(leader, leader);
             long waitingSince = Math.min(beganNanos, askedAtNanos.getOrDefault(own, nowNanos));
-            ask(own, wanted, nowNanos, asks);
+            ask(own, ofLeader, nowNanos, asks);
             if (nowNanos - waitingSince >= patienceNanos) {
                 Arrays.stream(wanted)
                         .mapToObj(partition -> follower(current.get(partition)))
@@ -167,6 +178,7 @@ final class Rounds {
             }
             if (through != NOT_GIVEN && answer.proved()) {
                 open.clear(partitions[index]);
+                stale.clear(partitions[index]);
             }
         }
         if (answer.proved()) {

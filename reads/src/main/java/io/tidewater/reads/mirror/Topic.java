@@ -7,6 +7,7 @@ import io.tidewater.reads.rows.Subject;
 import io.tidewater.scan.cache.Caches;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A subject with its layout and its bytes, by which it travels and is compared. A node has one for each subject in use. */
 public final class Topic {
@@ -16,6 +17,7 @@ public final class Topic {
     final RowLayout layout;
     final byte[] bytes;
     private final int hash;
+    private volatile @Nullable Topic whole;
 
     private Topic(byte[] bytes) {
         this.subject = Records.fromBytes(bytes, Subject.class);
@@ -30,6 +32,16 @@ public final class Topic {
 
     static Topic of(byte[] bytes) {
         return Caches.getOrCompute(KNOWN, ByteBuffer.wrap(bytes), () -> new Topic(bytes));
+    }
+
+    /** The same with all its shards. */
+    Topic whole() {
+        Topic known = whole;
+        if (known == null) {
+            known = of(subject.inShard(0, 1));
+            whole = known;
+        }
+        return known;
     }
 
     public RowLayout layout() {

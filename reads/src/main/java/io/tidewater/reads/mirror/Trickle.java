@@ -4,14 +4,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /**
- * Says which reads may take the general path while their mirror is late or being made. That path costs every node work, so if all
+ * Says which reads may take the general path while their mirror is being made. That path costs every node work, so if all
  * took it they would starve the mirror that is to relieve it. It reads no clock, and one thread owns it.
  */
 final class Trickle {
     /** For the whole cluster, since the general path carries no more reads on more nodes. */
-    private static final int READS_PER_SECOND = 100;
+    private static final int READS_PER_SECOND = 30;
 
-    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final IntSupplier nodeCount;
     private long dueNanos;

@@ -8,16 +8,7 @@ import java.util.function.Predicate;
 final class WaitingReads {
     private static final int MAX_WAITING = 1 << 14;
 
-    /** It may leave for the general path from one time on, and must at another. */
-    record Read(Wanted wanted, Found.Listener listener, long leaveNanos, long untilNanos) {
-        static Read until(Wanted wanted, Found.Listener listener, long untilNanos) {
-            return new Read(wanted, listener, untilNanos, untilNanos);
-        }
-
-        boolean leaves(long nowNanos, Trickle trickle) {
-            return nowNanos - untilNanos >= 0 || (nowNanos - leaveNanos >= 0 && trickle.tryPass(nowNanos));
-        }
-    }
+    record Read(Wanted wanted, Found.Listener listener, long untilNanos) {}
 
     private List<Read> next = new ArrayList<>();
     private List<Read> current = new ArrayList<>();

@@ -90,7 +90,7 @@ public final class RowLayout {
         }
     }
 
-    int sizeAt(byte[] bytes, int offset) {
+    public int sizeAt(byte[] bytes, int offset) {
         if (fixedBytes > 0) {
             return fixedBytes;
         }

@@ -58,6 +58,11 @@ public record Subject(
         return micros == ALWAYS ? ALWAYS : Math.ceilDiv(micros, microsPerTime());
     }
 
+    /** A value of the time column that is about so much earlier, if there is one. */
+    public long earlier(long time, long micros) {
+        return time < ALWAYS / 2 ? time : time - micros / microsPerTime();
+    }
+
     public long microsPerTime() {
         return timeIndex >= 0 && columns.get(timeIndex).type().equals(ColumnType.DATE) ? TimeUnit.DAYS.toMicros(1) : 1;
     }

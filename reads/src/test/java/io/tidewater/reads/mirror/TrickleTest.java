@@ -18,7 +18,7 @@ class TrickleTest {
                 .filter(millis -> trickle.tryPass(millis * MILLI))
                 .count();
 
-        assertThat(passed * nodes / 300).isBetween(99L, 101L);
+        assertThat(passed * nodes / 300).isBetween(29L, 31L);
     }
 
     @ParameterizedTest
@@ -26,7 +26,7 @@ class TrickleTest {
     void aSeldomReadIsNeverHeldBack(int nodes) {
         Trickle trickle = new Trickle(() -> nodes, 0);
 
-        assertThat(LongStream.range(0, 100).mapToObj(read -> trickle.tryPass(read * nodes * 10 * MILLI)))
+        assertThat(LongStream.range(0, 100).mapToObj(read -> trickle.tryPass(read * nodes * 34 * MILLI)))
                 .containsOnly(true);
     }
 }

@@ -24,9 +24,11 @@ final class Routes {
         return route.version() > knownVersion ? route : route.withoutLeaders();
     }
 
+    /** Those of the nodes with the query role, so that clients' reads spare the nodes that only keep logs. */
     String[] addresses(ClusterState latest) {
         return latest.members().values().stream()
-                .filter(member -> member.state() != Member.State.GONE)
+                .filter(member ->
+                        member.state() != Member.State.GONE && member.roles().contains(Member.Role.QUERY))
                 .map(Member::nativeAddress)
                 .toArray(String[]::new);
     }

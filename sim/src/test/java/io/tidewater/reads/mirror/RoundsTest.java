@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +73,24 @@ class RoundsTest {
         assertThat(stuck.due(assignments, 80, 10)).hasSize(2 * assignments.size());
     }
 
+    @Test
+    void aRoundThatWaitsForOneLeaderKeepsTakingTheOthersRows() {
+        List<Assignment> assignments = Stream.of("a", "b")
+                .map(node -> new Assignment(1, node, 1, List.of(node), List.of(node)))
+                .toList();
+        Rounds rounds = new Rounds(new long[2]);
+        rounds.begin(0);
+        rounds.take(rounds.due(assignments, 0, 10).getFirst(), new Rounds.Answer(new long[] {5}, true, new byte[0]));
+        rounds.poll();
+        assertThat(rounds.due(assignments, 1, 10)).isEmpty();
+
+        rounds.refresh();
+        rounds.take(rounds.due(assignments, 2, 10).getFirst(), new Rounds.Answer(new long[] {9}, true, new byte[0]));
+
+        assertThat(rounds.positions()).containsExactly(9, 0);
+        assertThat(rounds.isOpen()).isTrue();
+    }
+
     private static final class Run {
         private final long seed;
         private final Random random;
@@ -99,6 +118,8 @@ class RoundsTest {
                 if (!rounds.isOpen()) {
                     owed = replicated.clone();
                     rounds.begin(now);
+                } else if (random.nextInt(60) == 0) {
+                    rounds.refresh();
                 } else if (now % LATE == 0) {
                     rounds.poll();
                 }
