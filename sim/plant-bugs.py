@@ -34,7 +34,7 @@ LOG_BUGS = {
     "vouch-for-one-copy": ("Vouching", "theirs >= claim.target", "true"),
     "duplicate-acknowledged-early": ("Sequencer", "replica.numberHolding(position) : replica", "0 : replica"),
     "status-does-not-fence": ("Sequencer", "&& request.generation() >= producer.generation()", ""),
-    "status-answers-early": ("Sequencer", "writer.lastRecord, call, written", "0, call, written"),
+    "status-answers-early": ("Sequencer", "record, call, written", "0, call, written"),
     "lost-token-passes": ("Sequencer", "replica.survived(position)", "true"),
     "trim-before-snapshot-is-synced": ("Trimmer", "wal.synced() < releasedAt", "false"),
     "recycle-under-a-pin": ("FilePool", "segment.isPinned()", "false"),
