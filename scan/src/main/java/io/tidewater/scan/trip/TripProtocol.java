@@ -16,6 +16,7 @@ import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The one question and answer of a trip. */
@@ -103,6 +104,8 @@ public final class TripProtocol {
             int id, String name, Class<S> shapeType, Codec<List<P>> stored) {
         Cache<S, byte[]> encoded = Caches.ofCount(REMEMBERED_SHAPES);
         Cache<ByteBuffer, S> decoded = Caches.ofCount(REMEMBERED_SHAPES);
+        Function<byte[], S> shapeOf =
+                bytes -> decoded.get(ByteBuffer.wrap(bytes), _ -> Records.fromBytes(bytes, shapeType));
         Codec<Order<S>> order = Codecs.of(
                 (value, out) -> {
                     Codecs.BYTES.encode(encoded.get(value.shape(), Records::toBytes), out.writeLong(value.tableId()));
@@ -111,9 +114,7 @@ public final class TripProtocol {
                 },
                 in -> new Order<>(
                         in.readLong(),
-                        decoded.get(
-                                ByteBuffer.wrap(Codecs.BYTES.decode(in)),
-                                bytes -> Records.fromBytes(bytes.array(), shapeType)),
+                        shapeOf.apply(Codecs.BYTES.decode(in)),
                         in.readLong(),
                         READS.decode(in),
                         in.readInt(),
