@@ -36,7 +36,8 @@ table would stop the engines that read it rightly, so `system.files` says which 
 
 | Iceberg | Tables | Result |
 |---|---|---|
-| 1.12.0 | Written by 0.2.0, then opened by this release | Every check passes, and 10 of 10 UUIDs are found. One snapshot stayed whole through 15 minutes of writes and merges, when the run was stopped. The full hour is tested only on a made-up clock |
+| 1.12.0 | Written by 0.2.0, then opened by this release | Every check passes, and 10 of 10 UUIDs are found. One snapshot stayed whole through 15 minutes of writes and merges, when the run was stopped. |
+| 1.12.0 | New, on three nodes at `44ccbb6e`, sharing three cores with other tests | The whole hour passes: one job read its snapshot 220 times in 3,610 s, whole each time, while 2,200 durable batches were written and merged |
 | 1.9.2 | New | Passes. With vectorized reads forced on, it fails on `DELTA_BINARY_PACKED`, so the tables turn them off |
 | 1.10.1, vectorized | New | Passes |
 

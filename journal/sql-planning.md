@@ -52,3 +52,10 @@ All are from a shared 32-core machine under a load average of 50 to 120, so they
   that case is now compared with the well-conditioned answer.
 - **Streams have no size.** DuckDB picks a join order from row counts, so all inputs of a join but the largest are collected first. This was
   reasoned, and not measured against streaming them all.
+
+## A time that met a date
+
+Random statements were run against DuckDB with typed values: 2,741 runs over keys and times of every type, through mirrors, trips and the general
+path. Twelve differed, for one cause. The Java and Python clients send a time as text, and DuckDB reads text beside a `DATE` as a date, so
+`day >= $1` at noon took in that day. A time past midnight now stays a time where it is compared. Under a cast or in an INSERT it is still a date, and so is
+midnight in any zone, which is how many clients spell a day.

@@ -7,6 +7,7 @@ import io.tidewater.client.TidewaterClient;
 import io.tidewater.server.sql.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +78,27 @@ class ParameterValuesTest {
         assertThat(rows("SELECT count(*) FROM t WHERE price > $1", "2.46")).isEqualTo("[[1]]");
         assertThat(rows("SELECT wh FROM t WHERE note <> $1 AND wh < $1", "500.4"))
                 .isEqualTo("[[500]]");
+    }
+
+    @Test
+    void aTimeIsNotCutToTheDateThatItIsComparedWith() {
+        rows("CREATE TABLE days (day DATE)");
+        rows("INSERT INTO days SELECT $1", "2026-03-01T12:00:00");
+        Map<String, String> counts = Map.of(
+                "days WHERE day < $1", "[[1]]",
+                "days WHERE day = $1", "[[0]]",
+                "days WHERE day IN ($1, DATE '2020-01-01')", "[[0]]",
+                "days WHERE day BETWEEN $1 AND '2030-01-01'", "[[0]]",
+                "days WHERE day = $1::DATE", "[[1]]",
+                "t WHERE ts::DATE >= $1", "[[0]]");
+
+        for (Object noon : List.of(LocalDateTime.of(2026, 3, 1, 12, 0), NOON_UTC)) {
+            counts.forEach((rest, count) -> assertThat(rows("SELECT count(*) FROM " + rest, noon))
+                    .as(rest)
+                    .isEqualTo(count));
+        }
+        assertThat(rows("SELECT count(*) FROM days WHERE day = $1", "2026-03-01T00:00:00+01:00"))
+                .isEqualTo("[[1]]");
     }
 
     @Test

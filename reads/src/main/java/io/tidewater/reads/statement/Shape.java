@@ -56,6 +56,7 @@ public final class Shape {
     private final @Nullable List<Step> steps;
 
     private final int parameterCount;
+    private final boolean hasDates;
     private final Topic topic;
     private final Subject subject;
 
@@ -70,6 +71,7 @@ public final class Shape {
         this.plan = select.plan();
 
         this.parameterCount = select.parameterCount();
+        this.hasDates = select.hasDates();
         this.subject = subject;
         this.topic = Topic.of(subject);
         this.narrowing = conditions.stream()
@@ -150,7 +152,7 @@ public final class Shape {
                 ? null
                 : Steps.of(steps, arguments, pruning::exactFilters).orElse(null);
         List<ColumnFilter> filters = pruning.exactFilters(narrowing).orElse(null);
-        if (filters == null || (bound == null && (steps != null || TextParameters.areIn(params)))) {
+        if (filters == null || (bound == null && (steps != null || TextParameters.areIn(params, hasDates)))) {
             return null;
         }
         long[] keys = {0};

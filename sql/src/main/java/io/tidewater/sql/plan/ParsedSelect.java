@@ -34,6 +34,7 @@ public final class ParsedSelect {
     private final Query query;
     private final int parameterCount;
     private final boolean joins;
+    private final boolean makesDates;
     private final boolean remembered;
     private int cteCount;
     private int viewCount;
@@ -59,6 +60,7 @@ public final class ParsedSelect {
         parameterCount = parameters(query.allNodes()).max(Integer::compare).orElse(0);
         joins = query.blocks()
                 .anyMatch(block -> block.body() instanceof Select select && select.from() instanceof Relation.Join);
+        makesDates = query.allNodes().anyMatch(TextParameters::makesDate);
         query.blocks().forEach(this::findShapingParameters);
     }
 
@@ -71,6 +73,7 @@ public final class ParsedSelect {
         query = changed;
         parameterCount = original.parameterCount;
         joins = original.joins;
+        makesDates = original.makesDates;
         remembered = false;
     }
 
@@ -99,6 +102,10 @@ public final class ParsedSelect {
 
     public boolean hasJoins() {
         return joins;
+    }
+
+    boolean makesDates() {
+        return makesDates;
     }
 
     /** Whether the same text will give this same object again, so that its plans are worth keeping. */

@@ -101,7 +101,7 @@ public final class Planner {
             Arguments arguments,
             boolean shown,
             Deadline deadline) {
-        if (!TextParameters.areIn(given)) {
+        if (!TextParameters.areIn(given, TextParameters.hasDates(statement, sources.values()))) {
             return statement;
         }
         IntFunction<String> typeOfUse = index -> typesOfUses.get(new Use(statement, sources, index), deadline, () -> {

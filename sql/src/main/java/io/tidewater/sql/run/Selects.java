@@ -23,6 +23,7 @@ import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Planner;
 import io.tidewater.sql.plan.Read;
 import io.tidewater.sql.plan.Source;
+import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
 import io.tidewater.sql.statement.Command.ObjectKind;
@@ -251,12 +252,11 @@ final class Selects {
         }
         TableDefinition table = entries.values().iterator().next().table();
         Arguments arguments = new Arguments(params, statement.parameterCount(), Instant.now());
-        return planner.planPlainly(
-                        statement,
-                        sources(statement, entries, _ -> table.schema().version(), deadline),
-                        arguments,
-                        deadline)
-                .map(plan -> new PlainSelect(table, plan, statement.parameterCount()));
+        Map<String, Source> sources =
+                sources(statement, entries, _ -> table.schema().version(), deadline);
+        boolean hasDates = TextParameters.hasDates(statement, sources.values());
+        return planner.planPlainly(statement, sources, arguments, deadline)
+                .map(plan -> new PlainSelect(table, plan, statement.parameterCount(), hasDates));
     }
 
     /** Under the tables' current schemas. */
