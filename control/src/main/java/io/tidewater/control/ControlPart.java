@@ -154,6 +154,11 @@ public final class ControlPart implements AutoCloseable {
         link.reportPressed(pressed);
     }
 
+    /** Says how busy this node's machine is. Leaderships move toward those with CPU to spare. */
+    public void reportCpu(int percent) {
+        link.reportCpu(percent);
+    }
+
     public Description describe() {
         ClusterState state = link.state();
         String unproved = joining.waitingFor();

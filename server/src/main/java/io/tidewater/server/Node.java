@@ -30,6 +30,7 @@ import io.tidewater.server.http.HttpRoutes;
 import io.tidewater.server.observe.ClusterTables;
 import io.tidewater.server.observe.Impairment;
 import io.tidewater.server.observe.LoadMeter;
+import io.tidewater.server.observe.MachineLoad;
 import io.tidewater.server.observe.NodeReports;
 import io.tidewater.server.observe.Pressure;
 import io.tidewater.server.postgres.PostgresServer;
@@ -179,6 +180,11 @@ public final class Node implements AutoCloseable {
                 timer,
                 Pressure.PERIOD_MILLIS,
                 new Pressure(Pressure.cpuShare(own.cores()), log::fill, control::reportPressed));
+        background.repeat(
+                "Watching the machine",
+                timer,
+                MachineLoad.PERIOD_MILLIS,
+                new MachineLoad(Path.of("/proc/stat"), control::reportCpu));
         KeyRing keys = new KeyRing(control);
         gatekeeper.consult(keys);
         Tables tables = new Tables(interposer.clusterForTables(cluster));

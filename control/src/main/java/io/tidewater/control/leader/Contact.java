@@ -1,5 +1,6 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.plan.Cpu;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Patience;
 import io.tidewater.control.protocol.Report;
@@ -12,6 +13,9 @@ final class Contact {
 
     /** A connection is not dialled again for 50 ms, so refusals further apart than that are two separate ones. */
     private static final long REFUSAL_GAP_MILLIS = 60;
+
+    /** Longer than a seal or a collection keeps a machine busy. */
+    private static final long LASTING_MILLIS = 3_000;
 
     private static final long RETRY_MILLIS = 20;
     private static final long DOWN_RETRY_MILLIS = 500;
@@ -42,6 +46,8 @@ final class Contact {
     private long sentAtMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long refusedAtMillis = NEVER;
+    private long unsaturatedAtMillis;
+    private long busyAtMillis;
 
     /** Its latest report when the change in flight was proposed. */
     private @Nullable Report proving;
@@ -54,6 +60,8 @@ final class Contact {
         this.runId = runId;
         this.down = down;
         this.changedAtMillis = nowMillis;
+        this.unsaturatedAtMillis = nowMillis;
+        this.busyAtMillis = nowMillis;
         this.relapses = previousRun == null ? 0 : previousRun.relapses;
     }
 
@@ -73,6 +81,15 @@ final class Contact {
 
     boolean isSteady(long nowMillis) {
         return report != null && nowMillis - changedAtMillis >= timing.steadyAfterMillis() << Math.max(0, relapses - 1);
+    }
+
+    Cpu cpu() {
+        return report == null
+                ? Cpu.UNKNOWN
+                : new Cpu(
+                        report.cpuPercent(),
+                        answeredAtMillis - unsaturatedAtMillis >= LASTING_MILLIS,
+                        answeredAtMillis - busyAtMillis >= LASTING_MILLIS);
     }
 
     /** How much longer than the timeout its late answers have earned it. */
@@ -189,6 +206,8 @@ final class Contact {
         everAnswered = true;
         report = answer;
         answeredAtMillis = nowMillis;
+        unsaturatedAtMillis = answer.cpuPercent() < Cpu.SATURATED_PERCENT ? nowMillis : unsaturatedAtMillis;
+        busyAtMillis = answer.cpuPercent() > Cpu.SPARE_PERCENT ? nowMillis : busyAtMillis;
         failed = false;
         suspected = false;
         unansweredSinceMillis = NEVER;

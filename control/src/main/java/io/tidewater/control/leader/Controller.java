@@ -35,7 +35,7 @@ public final class Controller {
 
     private static final long BALANCE_MILLIS = 1_000;
 
-    /** After partitions have moved, the nodes' reports take this long to show what it did for them. */
+    /** After replicas have moved, the nodes' reports take this long to show what it did for them. */
     private static final long RELIEF_MILLIS = 15_000;
 
     /** None of these may call back into the controller before returning. */
@@ -333,12 +333,13 @@ public final class Controller {
         }
         if (nowMillis - balancedAtMillis >= BALANCE_MILLIS) {
             balancedAtMillis = nowMillis;
-            unbalanced = unbalanced && planner.balance();
-            if (unbalanced) {
-                movedAtMillis = nowMillis;
-            } else {
+            Planner.Spread spread = unbalanced ? planner.balance() : Planner.Spread.EVEN;
+            unbalanced = spread != Planner.Spread.EVEN;
+            movedAtMillis = spread == Planner.Spread.REPLICAS_AWAY ? nowMillis : movedAtMillis;
+            if (!unbalanced) {
                 planner.balanceLoad(roster.loads());
             }
+            planner.relieve();
         }
         return awaited;
     }

@@ -43,6 +43,7 @@ public final class Rehearsal implements Controller.Effects {
                             false,
                             false,
                             false,
+                            0,
                             List.of(),
                             List.of(),
                             List.of(),

@@ -1,5 +1,6 @@
 package io.tidewater.control.leader;
 
+import io.tidewater.control.plan.Cpu;
 import io.tidewater.control.plan.Health;
 import io.tidewater.control.plan.Load;
 import io.tidewater.control.protocol.ControlProtocol;
@@ -298,6 +299,12 @@ final class Roster implements Health {
     @Override
     public boolean isStrained(String nodeId) {
         return extraMillis(nodeId) > timing.failureTimeoutMillis() / 2;
+    }
+
+    @Override
+    public Cpu cpu(String nodeId) {
+        Contact contact = contacts.get(nodeId);
+        return contact == null ? Cpu.UNKNOWN : contact.cpu();
     }
 
     @Override

@@ -274,6 +274,12 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
+    public void reportCpu(int percent) {
+        synchronized (link) {
+            link.setCpuPercent(percent);
+        }
+    }
+
     /** The controller refuses definitions that a node of this size could not hold. */
     public void reportMemory(long memoryBytes) {
         synchronized (link) {

@@ -37,6 +37,7 @@ public final class NodeView {
     private boolean leaving;
     private boolean impaired;
     private boolean pressed;
+    private int cpuPercent;
     private @Nullable Load unreportedLoad;
 
     public NodeView(String nodeId, long runId) {
@@ -133,6 +134,10 @@ public final class NodeView {
         pressed = value;
     }
 
+    public void setCpuPercent(int value) {
+        cpuPercent = value;
+    }
+
     public void setLoad(Load load) {
         unreportedLoad = load;
     }
@@ -168,6 +173,7 @@ public final class NodeView {
                 leaving,
                 impaired,
                 pressed,
+                cpuPercent,
                 List.copyOf(suspectedAtMillis.keySet()),
                 group(started),
                 group(exhausted),

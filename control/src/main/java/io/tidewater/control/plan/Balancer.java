@@ -40,8 +40,9 @@ final class Balancer {
         }
     }
 
-    /** Returns whether any partition was away from its home. */
-    boolean run() {
+    /** Returns how far the placement was from its homes. */
+    Planner.Spread run() {
+        boolean replicasAway = false;
         List<Draft.Table> tables = List.copyOf(draft.tables().values());
         Homes homes = new Homes(tables, Ring.windows(draft.ring(), nodes));
         List<Runnable> repairs = new ArrayList<>();
@@ -52,6 +53,7 @@ final class Balancer {
                 int partition = i;
                 Assignment assignment = table.get(partition);
                 List<String> home = homes.of(index, partition);
+                replicasAway |= !home.containsAll(assignment.replicas());
                 if (!home.containsAll(assignment.replicas()) || !home.getFirst().equals(assignment.leader())) {
                     (ring.containsAll(assignment.replicas()) ? others : repairs)
                             .add(() -> step(table, partition, home));
@@ -60,7 +62,37 @@ final class Balancer {
         }
         repairs.forEach(Runnable::run);
         others.forEach(Runnable::run);
-        return !repairs.isEmpty() || !others.isEmpty();
+        if (replicasAway) {
+            return Planner.Spread.REPLICAS_AWAY;
+        }
+        return repairs.isEmpty() && others.isEmpty() ? Planner.Spread.EVEN : Planner.Spread.LEADERS_AWAY;
+    }
+
+    /** Gives a few leaderships of each saturated node to followers with CPU to spare. They go home once it has some. */
+    void relieve() {
+        Map<String, Integer> given = new HashMap<>();
+        for (Draft.Table table : draft.tables().values()) {
+            for (int partition = 0; partition < table.size(); partition++) {
+                Assignment assignment = table.get(partition);
+                String leader = assignment.leader();
+                if (!cpu(leader).saturated() || given.getOrDefault(leader, 0) >= leaderships.smallStep(leader)) {
+                    continue;
+                }
+                List<String> spare = assignment.replicas().stream()
+                        .filter(id -> cpu(id).spare())
+                        .sorted(Comparator.comparingInt(id -> cpu(id).percent()))
+                        .toList();
+                for (String follower : spare) {
+                    // These two are a quorum. The third may well be down or behind, which is often why the leader is
+                    // saturated.
+                    if (nodes.isLive(leader) && mayLead(follower, assignment)) {
+                        lead(table, partition, follower);
+                        given.merge(leader, 1, Integer::sum);
+                        break;
+                    }
+                }
+            }
+        }
     }
 
     /** Takes the first step of each trade. That brings both partitions nearest to their new homes, so later rounds finish it. */
@@ -84,14 +116,22 @@ final class Balancer {
 
     private void moveLeader(Draft.Table table, int partition, String head) {
         Assignment assignment = table.get(partition);
-        if (assignment.isActive()
-                && mayGainLeadership(head)
-                && assignment.replicas().stream()
-                        .allMatch(id -> nodes.isCaughtUp(id) && !nodes.health().areCut(head, id))
-                && reserve(head, assignment.leader())) {
-            leaderships.gains(head);
-            table.issueEpoch(partition, head, assignment.replicas());
+        if (assignment.replicas().stream().allMatch(nodes::isCaughtUp) && mayLead(head, assignment)) {
+            lead(table, partition, head);
         }
+    }
+
+    /** If so, the move is counted. */
+    private boolean mayLead(String nodeId, Assignment assignment) {
+        return assignment.isActive()
+                && mayGainLeadership(nodeId, assignment)
+                && assignment.replicas().stream().noneMatch(id -> nodes.health().areCut(nodeId, id))
+                && reserve(nodeId, assignment.leader());
+    }
+
+    private void lead(Draft.Table table, int partition, String nodeId) {
+        leaderships.gains(nodeId);
+        table.issueEpoch(partition, nodeId, table.get(partition).replicas());
     }
 
     private void moveReplica(Draft.Table table, int partition, List<String> home) {
@@ -157,7 +197,7 @@ final class Balancer {
         List<String> holders = swap.replicas().stream()
                 .filter(id -> !id.equals(swap.incoming()) && nodes.isLive(id))
                 .toList();
-        if (holders.contains(head) && mayGainLeadership(head)) {
+        if (holders.contains(head) && mayGainLeadership(head, assignment)) {
             return head;
         }
         if (holders.contains(assignment.leader())) {
@@ -166,8 +206,15 @@ final class Balancer {
         return holders.stream().max(Comparator.comparing(nodes::isStaying)).orElse(swap.incoming());
     }
 
-    private boolean mayGainLeadership(String nodeId) {
-        return isFitToLead(nodeId) && leaderships.allows(nodeId);
+    private boolean mayGainLeadership(String nodeId, Assignment assignment) {
+        Cpu cpu = cpu(nodeId);
+        return isFitToLead(nodeId)
+                && cpu.mayTakeFrom(cpu(assignment.leader()))
+                && (cpu.isBusy() ? leaderships.allowsSmallStep(nodeId) : leaderships.allows(nodeId));
+    }
+
+    private Cpu cpu(String nodeId) {
+        return nodes.health().cpu(nodeId);
     }
 
     private boolean isFitToLead(String nodeId) {

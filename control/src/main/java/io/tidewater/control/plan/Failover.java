@@ -88,10 +88,11 @@ final class Failover {
     }
 
     private int fitness(String nodeId, Assignment assignment) {
-        return (isBlocked(nodeId, assignment) ? 0 : 8)
-                + (nodes.isStaying(nodeId) ? 4 : 0)
-                + (nodes.isCaughtUp(nodeId) ? 2 : 0)
-                + (assignment.activeReplicas().contains(nodeId) ? 1 : 0);
+        return (isBlocked(nodeId, assignment) ? 0 : 16)
+                + (nodes.isStaying(nodeId) ? 8 : 0)
+                + (nodes.isCaughtUp(nodeId) ? 4 : 0)
+                + (assignment.activeReplicas().contains(nodeId) ? 2 : 0)
+                + (nodes.health().cpu(nodeId).saturated() ? 0 : 1);
     }
 
     private boolean isCutOff(String leader, Assignment assignment) {

@@ -14,6 +14,8 @@ public interface Health {
     /** Whether it, or much of the cluster, has been answering late, so that a move for balance would only add to the load. */
     boolean isStrained(String nodeId);
 
+    Cpu cpu(String nodeId);
+
     /** Whether it has been down for so long that its replicas should go elsewhere. */
     boolean isLost(String nodeId);
 

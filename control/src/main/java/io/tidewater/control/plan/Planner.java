@@ -15,6 +15,12 @@ import java.util.stream.IntStream;
 public final class Planner {
     public static final int REPLICAS = Ring.REPLICAS;
 
+    public enum Spread {
+        EVEN,
+        LEADERS_AWAY,
+        REPLICAS_AWAY
+    }
+
     private final Draft draft;
     private final Nodes nodes;
     private final Crew crew;
@@ -73,9 +79,16 @@ public final class Planner {
         return unresolved;
     }
 
-    /** Takes one bounded round of steps toward the even placement. It returns whether any partition was not there. */
-    public boolean balance() {
-        return !draft.ring().isEmpty() && new Balancer(draft, nodes).run();
+    /** Takes one bounded round of steps toward the even placement. It returns how far that was. */
+    public Spread balance() {
+        return draft.ring().isEmpty() ? Spread.EVEN : new Balancer(draft, nodes).run();
+    }
+
+    /** Moves some leaderships from nodes that stay saturated to followers that have CPU to spare. */
+    public void relieve() {
+        if (draft.ring().stream().anyMatch(nodeId -> nodes.health().cpu(nodeId).saturated())) {
+            new Balancer(draft, nodes).relieve();
+        }
     }
 
     /** Starts trades between busy nodes and their neighbours. Call it only while the placement is even. */

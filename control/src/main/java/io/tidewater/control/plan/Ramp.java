@@ -9,6 +9,7 @@ import java.util.Map;
  */
 final class Ramp {
     private static final int FIRST_GAIN = 2;
+    private static final int SMALL_STEPS = 6;
 
     private final Map<String, Integer> held = new HashMap<>();
     private final Map<String, Integer> gained = new HashMap<>();
@@ -19,6 +20,15 @@ final class Ramp {
 
     void gains(String nodeId) {
         gained.merge(nodeId, 1, Integer::sum);
+    }
+
+    /** For a busy machine, which must show what one step costs it before it gets the next. */
+    boolean allowsSmallStep(String nodeId) {
+        return gained.getOrDefault(nodeId, 0) < smallStep(nodeId);
+    }
+
+    int smallStep(String nodeId) {
+        return Math.max(1, held.getOrDefault(nodeId, 0) / SMALL_STEPS);
     }
 
     boolean allows(String nodeId) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param applying whether it is still fetching or applying news, and so needs none
  * @param impaired whether it cannot do a leader's work, as with a full disk
  * @param pressed whether it has long been short of CPU, or of room in its log
+ * @param cpuPercent how busy its machine is
  * @param suspects its replica peers that are silent
  * @param started epochs whose start records are on a quorum of their new replica sets
  * @param exhausted epochs that it cannot go on with
@@ -29,6 +30,7 @@ public record Report(
         boolean leaving,
         boolean impaired,
         boolean pressed,
+        int cpuPercent,
         List<String> suspects,
         List<Epochs> started,
         List<Epochs> exhausted,

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -92,6 +93,67 @@ class LargeClusterTest {
         cluster.toLeader(leader -> leader.noteDownSince("n4", killedAtMillis));
 
         cluster.runUntil("it is replaced", 3_000, () -> !cluster.state().ring().contains("n4"));
+    }
+
+    @Test
+    void aColdNodeGetsOnlyTheLeadershipsThatItCanCarryAndTheRestOnceItIsWarm() {
+        Simulation cluster = withTable(12, 288);
+        cluster.kill("n4");
+        cluster.run(1_000);
+        cluster.start("n4", "z1");
+
+        assertThat(runWithCpu(cluster, 60, 5).getMax()).isBetween(7L, 10L);
+        runWithCpu(cluster, 60, 1.2);
+        Placements.assertEven(cluster, 12);
+    }
+
+    @Test
+    void aNodeThatStaysSaturatedGivesUpJustEnoughAndThenNothingMoves() {
+        Simulation cluster = withTable(12, 288);
+
+        runWithCpu(cluster, 30, 5);
+        long changes = cluster.changes();
+
+        assertThat(runWithCpu(cluster, 30, 5).getMax()).isBetween(7L, 9L);
+        assertThat(cluster.changes()).isEqualTo(changes);
+        assertThat(cluster.isServing()).isTrue();
+    }
+
+    @Test
+    void nodesThatAreAllSaturatedKeepTheirSharesAndARestartedOneGetsItsOwn() {
+        Simulation cluster = withTable(3, 30);
+        cluster.kill("n2");
+        cluster.run(1_000);
+        cluster.start("n2", "z2");
+        cluster.nodes.values().forEach(node -> node.link.setCpuPercent(100));
+
+        cluster.settle();
+        Placements.assertEven(cluster, 3);
+    }
+
+    @Test
+    void aFailoverPassesOverASaturatedFollower() {
+        Simulation cluster = withTable(3, 30);
+        List.of("n0", "n2").forEach(id -> cluster.nodes.get(id).link.setCpuPercent(90));
+        cluster.nodes.get("n1").link.setCpuPercent(100);
+        cluster.run(5_000);
+
+        cluster.kill("n0");
+        cluster.runUntil("it serves", 1_000, cluster::isServing);
+        assertThat(Tables.leaderCounts(cluster.state().cluster())).containsEntry("n1", 10L);
+    }
+
+    /** Following takes 45% of a machine. Returns the leaderships of n4, to which each costs as given, over that time. */
+    private static LongSummaryStatistics runWithCpu(Simulation cluster, int seconds, double percentOnN4) {
+        LongSummaryStatistics led = new LongSummaryStatistics();
+        for (int second = 0; second < seconds; second++) {
+            Map<String, Long> counts = Tables.leaderCounts(cluster.state().cluster());
+            cluster.nodes.forEach((id, node) -> node.link.setCpuPercent(
+                    45 + (int) (counts.getOrDefault(id, 0L) * (id.equals("n4") ? percentOnN4 : 1))));
+            led.accept(counts.getOrDefault("n4", 0L));
+            cluster.run(1_000);
+        }
+        return led;
     }
 
     @Test

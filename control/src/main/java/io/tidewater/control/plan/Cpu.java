@@ -1,0 +1,29 @@
+package io.tidewater.control.plan;
+
+/**
+ * How busy a node's machine is.
+ *
+ * @param percent it can pass 100 on a virtual machine whose host is short of CPU
+ * @param saturated whether it has had none to spare for some seconds
+ * @param spare whether it has had room for some seconds
+ */
+public record Cpu(int percent, boolean saturated, boolean spare) {
+    public static final Cpu UNKNOWN = new Cpu(0, false, false);
+
+    /** Between these, a node neither gains leaderships nor loses them. */
+    public static final int SPARE_PERCENT = 80;
+
+    public static final int SATURATED_PERCENT = 95;
+
+    private static final int BUSY_PERCENT = 50;
+    private static final int NOISE_PERCENT = 5;
+
+    boolean isBusy() {
+        return percent > BUSY_PERCENT;
+    }
+
+    /** Whether it has room, or at least no less than the other. */
+    boolean mayTakeFrom(Cpu other) {
+        return percent <= SPARE_PERCENT || percent <= other.percent + NOISE_PERCENT;
+    }
+}
