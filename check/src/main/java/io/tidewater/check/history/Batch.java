@@ -105,7 +105,7 @@ public record Batch(long id, int producer, long sequence) {
         return 1 + new SplittableRandom(~(id * LARGE_ROWS + line)).nextInt(1 << 20);
     }
 
-    private static boolean isMarked(int amount) {
+    public static boolean isMarked(int amount) {
         return amount % 3 == 0;
     }
 }

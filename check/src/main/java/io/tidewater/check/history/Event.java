@@ -138,6 +138,7 @@ public sealed interface Event {
     /** By how much some of a node's counters have risen since they were last read. */
     record Counted(String node, Map<String, Long> rises) implements Event {
         public static final String MIRRORED = "short_reads_total";
+        public static final String BY_TRIP = "trip_reads_total";
     }
 
     /** @param stages each one's positions by partition, with {@link #UNPROVED} for null */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a short read asks for.
  *
+ * @param meters none for {@link Shape#SECONDS}
  * @param fromSecond only rows, or minutes, from this time on, counted from {@link Batch#ORIGIN}
  */
 public record Selection(
@@ -22,10 +23,14 @@ public record Selection(
         /** Their groups in a view by minute, from a recent time on. */
         MINUTES,
         /** Their rows from a recent time on, with other columns, so that a mirror need not hold the whole table. */
-        WINDOW;
+        WINDOW,
+        /** The count, sum and maximum of those of their rows that a search finds. No mirror answers it. */
+        MATCHES,
+        /** The totals of all meters by second, from a recent time on, which a node may build on its last answer. */
+        SECONDS;
 
         public boolean isRecent() {
-            return this == MINUTES || this == WINDOW;
+            return this == MINUTES || this == WINDOW || this == SECONDS;
         }
     }
 

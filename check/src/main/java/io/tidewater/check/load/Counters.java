@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 /** Records one node's counters of short reads, which show by what path the lookups were answered. */
 final class Counters {
     private static final Pattern COUNTER =
-            Pattern.compile("^tidewater_((?:short_reads|mirror)\\w*_total) (\\S+)$", Pattern.MULTILINE);
+            Pattern.compile("^tidewater_((?:short_reads|mirror|trip)\\w*_total) (\\S+)$", Pattern.MULTILINE);
 
     private final Session session;
     private final String node;

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Finder {
     private static final int MAX_METERS = 5;
     private static final int RECENT_SECONDS = 8;
+    private static final int PAST_MIRRORS_ONE_IN = 5;
 
     private final Session session;
     private final List<Sql> interfaces;
@@ -48,7 +49,7 @@ final class Finder {
         });
     }
 
-    /** Asks only this node, and only for what a mirror may answer. Returns whether it got an answer. */
+    /** Asks only this node, and only for what a mirror or a trip may answer. Returns whether it got an answer. */
     boolean rush(String node, Shape shape) {
         return session.receipts
                 .pick()
@@ -61,6 +62,9 @@ final class Finder {
     }
 
     private Selection selectionNear(Batch batch, Shape shape) {
+        if (shape == Shape.SECONDS) {
+            return new Selection(shape, List.of(), session.newestSecond() - random.nextInt(RECENT_SECONDS / 2));
+        }
         List<Long> meters = new ArrayList<>(List.of(meterNear(batch)));
         for (int more = random.nextInt(4) == 0 ? random.nextInt(MAX_METERS) : 0; more > 0; more--) {
             meters.add(meterNear(session.receipts.pick().map(Receipt::batch).orElse(batch)));
@@ -87,7 +91,9 @@ final class Finder {
             parameters.add(value);
             return "$" + parameters.size();
         };
-        String sql = sqlOf(selection, random.nextBoolean() ? asParameter : Batch::literalOf);
+        String plain = sqlOf(selection, random.nextBoolean() ? asParameter : Batch::literalOf);
+        // Mirrors leave a statement in parentheses to the trips, which would otherwise get hardly any lookup.
+        String sql = random.nextInt(PAST_MIRRORS_ONE_IN) == 0 ? "(" + plain + ")" : plain;
         Answer answer = through.ask(
                 node,
                 new Question(
@@ -106,15 +112,24 @@ final class Finder {
                 .map(session.keys::valueOf)
                 .map(spell)
                 .toList();
-        String where =
-                meters.size() == 1 ? "meter = " + meters.getFirst() : "meter IN (" + String.join(", ", meters) + ")";
-        if (selection.fromSecond() != null) {
-            where += (selection.shape() == Shape.MINUTES ? " AND minute >= " : " AND ts >= ")
-                    + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond()));
+        List<String> conditions = new ArrayList<>();
+        if (!meters.isEmpty()) {
+            conditions.add(
+                    meters.size() == 1
+                            ? "meter = " + meters.getFirst()
+                            : "meter IN (" + String.join(", ", meters) + ")");
         }
+        if (selection.fromSecond() != null) {
+            conditions.add((selection.shape() == Shape.MINUTES ? "minute >= " : "ts >= ")
+                    + spell.apply(Batch.ORIGIN.plusSeconds(selection.fromSecond())));
+        }
+        String where = String.join(" AND ", conditions);
+        String totals = "SELECT count(*), sum(amount), max(amount) FROM facts WHERE " + where;
         return switch (selection.shape()) {
             case ROWS -> "SELECT amount, ts FROM facts WHERE " + where;
-            case TOTAL -> "SELECT count(*), sum(amount), max(amount) FROM facts WHERE " + where;
+            case TOTAL -> totals;
+            case MATCHES -> totals + " AND matches(note, " + spell.apply(Batch.SEARCH) + ")";
+            case SECONDS -> totals + " GROUP BY date_trunc('second', ts)";
             case NEWEST -> "SELECT amount, ts FROM facts WHERE " + where + " ORDER BY ts DESC LIMIT 1";
             case GROUP -> "SELECT n, total, most FROM by_meter WHERE " + where;
             case MINUTES -> "SELECT n, total, most FROM by_minute WHERE " + where;

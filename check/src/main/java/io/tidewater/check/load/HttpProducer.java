@@ -31,6 +31,8 @@ final class HttpProducer {
     private static final int MAX_PIPELINE = 4;
     private static final int MAX_BACKOFF_MILLIS = 400;
 
+    private record Attempt(Batch batch, long generation) {}
+
     private final Session session;
     private final int number;
     private final SplittableRandom random;
@@ -41,6 +43,9 @@ final class HttpProducer {
     private @Nullable Batch lastWritten;
     /** An earlier batch, whose status is asked again and again while many more follow it. */
     private @Nullable Batch watched;
+
+    /** The latest whose fence was called durable. It is sent after each restore. */
+    private @Nullable Attempt fencedDurably;
 
     HttpProducer(Session session, int number, SplittableRandom random) {
         this.session = session;
@@ -156,6 +161,10 @@ final class HttpProducer {
     private void getInStep() {
         era = session.history.era();
         watched = null;
+        // It comes before the status call, whose own fence would hide the loss of the old one.
+        if (fencedDurably != null) {
+            sendUntilJudged(fencedDurably);
+        }
         nextSequence = finalStatus(session.newBatch(number, nextSequence + MAX_PIPELINE), generation)
                 .nextSequence();
         if (lastWritten != null && lastWritten.sequence() >= nextSequence) {
@@ -165,6 +174,16 @@ final class HttpProducer {
             write(lastWritten, Purpose.IN_ORDER, Level.REPLICATED, generation);
         }
         inStep = true;
+    }
+
+    private void sendUntilJudged(Attempt fenced) {
+        while (true) {
+            Write late = write(fenced.batch(), Purpose.FENCED, Level.REPLICATED, fenced.generation());
+            if (late.call().succeeded() || contradicts(late)) {
+                return;
+            }
+            backOff();
+        }
     }
 
     private Status finalStatus(Batch batch, long attemptGeneration) {
@@ -191,6 +210,9 @@ final class HttpProducer {
                         attemptGeneration),
                 random.nextDouble() < SHORT_TIMEOUTS ? shortMillis() : Sql.TIMEOUT_MILLIS);
         JsonNode body = reply.body();
+        if (body.path("fence").asText().equals(Level.DURABLE.text())) {
+            fencedDurably = new Attempt(batch, attemptGeneration);
+        }
         return new Status(
                 reply.call(),
                 batch,

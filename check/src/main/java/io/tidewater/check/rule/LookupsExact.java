@@ -12,7 +12,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A short read has exactly its meters' rows up to the cut that it returns, and that cut is one that was asked for. */
 final class LookupsExact implements Rule {
@@ -23,21 +26,25 @@ final class LookupsExact implements Rule {
     }
 
     private final Map<Long, List<Row>> rowsByMeter = new HashMap<>();
+    private final NavigableMap<Long, List<Row>> rowsBySecond = new TreeMap<>();
 
     @Override
     public void beginEra(Ledger ledger, Violations violations) {
         rowsByMeter.clear();
+        rowsBySecond.clear();
         for (Placed placed : ledger.batches()) {
             Batch batch = placed.batch();
             for (int line = 0, rows = batch.rows(); line < rows; line++) {
-                rowsByMeter
-                        .computeIfAbsent(batch.meterOf(line), _ -> new ArrayList<>())
-                        .add(new Row(
-                                batch.meterOf(line),
-                                placed.partition(),
-                                placed.first() + line,
-                                batch.amountOf(line),
-                                batch.secondOf(line)));
+                Row row = new Row(
+                        batch.meterOf(line),
+                        placed.partition(),
+                        placed.first() + line,
+                        batch.amountOf(line),
+                        batch.secondOf(line));
+                rowsByMeter.computeIfAbsent(row.meter(), _ -> new ArrayList<>()).add(row);
+                rowsBySecond
+                        .computeIfAbsent(row.second(), _ -> new ArrayList<>())
+                        .add(row);
             }
         }
     }
@@ -75,9 +82,12 @@ final class LookupsExact implements Rule {
 
     private List<Row> rowsOf(Selection selection, long[] cut) {
         long from = Objects.requireNonNullElse(selection.fromSecond(), Long.MIN_VALUE);
-        return selection.meters().stream()
-                .distinct()
-                .flatMap(meter -> rowsByMeter.getOrDefault(meter, List.of()).stream())
+        Stream<List<Row>> candidates = selection.shape() == Shape.SECONDS
+                ? rowsBySecond.tailMap(from).values().stream()
+                : selection.meters().stream().distinct().map(meter -> rowsByMeter.getOrDefault(meter, List.of()));
+        return candidates
+                .flatMap(List::stream)
+                .filter(row -> selection.shape() != Shape.MATCHES || Batch.isMarked(row.amount()))
                 .filter(row -> row.position() <= cut[row.partition()]
                         && (selection.shape() == Shape.MINUTES ? row.minuteStart() : row.second()) >= from)
                 .toList();
@@ -86,7 +96,8 @@ final class LookupsExact implements Rule {
     private static long linesOf(Shape shape, List<Row> rows) {
         return switch (shape) {
             case ROWS, WINDOW -> rows.size();
-            case TOTAL -> 1;
+            case TOTAL, MATCHES -> 1;
+            case SECONDS -> rows.stream().mapToLong(Row::second).distinct().count();
             case NEWEST -> Math.min(1, rows.size());
             case GROUP -> rows.stream().map(Row::meter).distinct().count();
             case MINUTES ->

@@ -36,8 +36,11 @@ public final class Verdict {
         counts.forEach((kind, outcomes) -> out.printf("%-24s %s%n", kind, outcomes));
         if (lookups > 0 && !counters.isEmpty()) {
             out.printf(
-                    "%nMirrors answered about %d%% of %,d lookups. The nodes counted %s%n",
-                    100 * counters.getOrDefault(Event.Counted.MIRRORED, 0L) / lookups, lookups, counters);
+                    "%nOf %,d lookups, mirrors answered about %d%% and trips %d%%. The nodes counted %s%n",
+                    lookups,
+                    100 * counters.getOrDefault(Event.Counted.MIRRORED, 0L) / lookups,
+                    100 * counters.getOrDefault(Event.Counted.BY_TRIP, 0L) / lookups,
+                    counters);
         }
         examples.forEach((rule, lines) -> {
             out.printf("%nVIOLATED: %s, %,d times%n", rule, violations.get(rule));

@@ -31,6 +31,8 @@ class ShortReadRulesTest {
         Selection newest = new Selection(Shape.NEWEST, metersOf(A, B), null);
         Selection future = new Selection(Shape.ROWS, metersOf(A, B), 1_000_000L);
         Selection minutes = new Selection(Shape.MINUTES, metersOf(A, B), null);
+        Selection matches = new Selection(Shape.MATCHES, metersOf(A, B), null);
+        Selection seconds = new Selection(Shape.SECONDS, List.of(), 0L);
         Amounts both = amountsOf(A).plus(amountsOf(B));
         return Stream.of(
                 allows(
@@ -38,6 +40,8 @@ class ShortReadRulesTest {
                         story -> story.lookUp(all, A, A.position(), amountsOf(A))
                                 .lookUp(newest, null, A.position(), anAmountOf(A, false))
                                 .lookUp(future, null, A.position(), Amounts.NONE)
+                                .lookUp(matches, A.position(), amountsOf(A, true), 1)
+                                .lookUp(seconds, A.position(), amountsOf(A, false), 1)
                                 .acknowledged(REPLICATED, B)
                                 .lookUp(all, null, B.position(), both)
                                 .listed(A, B)),
@@ -53,6 +57,8 @@ class ShortReadRulesTest {
                 catchesLookup("LookupsExact", "less than the cut", all, B.position(), amountsOf(A)),
                 catchesLookup("LookupsExact", "rows counted twice", all, B.position(), both.plus(amountsOf(B))),
                 catchesLookup("LookupsExact", "rows before the time bound", future, B.position(), both),
+                catchesLookup("LookupsExact", "rows that do not match", matches, B.position(), both),
+                catchesLookup("LookupsExact", "an earlier answer alone", seconds, B.position(), amountsOf(A, false)),
                 catchesLookup("LookupsExact", "a late row as the newest", newest, B.position(), anAmountOf(A, true)),
                 catchesLookup("LookupsExact", "a cut beyond the table", all, B.position() + 1, both),
                 catchesLookup("ReadsFresh", "an exact answer at an old cut", all, A.position(), amountsOf(A)),
@@ -121,19 +127,22 @@ class ShortReadRulesTest {
     }
 
     private static Amounts amountsOf(Receipt receipt) {
-        Batch batch = receipt.batch();
-        return IntStream.range(0, batch.rows())
-                .mapToObj(line -> Amounts.of(batch.amountOf(line)))
-                .reduce(Amounts.NONE, Amounts::plus);
+        return amountsOf(receipt, true).plus(amountsOf(receipt, false));
+    }
+
+    private static Amounts amountsOf(Receipt receipt, boolean late) {
+        return eachAmountOf(receipt, late).reduce(Amounts.NONE, Amounts::plus);
     }
 
     private static Amounts anAmountOf(Receipt receipt, boolean late) {
+        return eachAmountOf(receipt, late).findFirst().orElseThrow();
+    }
+
+    private static Stream<Amounts> eachAmountOf(Receipt receipt, boolean late) {
         Batch batch = receipt.batch();
         return IntStream.range(0, batch.rows())
                 .filter(line -> (batch.secondOf(line) < 0) == late)
-                .mapToObj(line -> Amounts.of(batch.amountOf(line)))
-                .findFirst()
-                .orElseThrow();
+                .mapToObj(line -> Amounts.of(batch.amountOf(line)));
     }
 
     private static DynamicTest catchesLookup(String rule, String name, Selection selection, long cut, Amounts found) {
