@@ -59,21 +59,28 @@ final class Changes {
     void tick(long nowNanos) {
         askedNanosByNode.values().removeIf(askedNanos -> nowNanos - askedNanos > KEEP_NANOS);
         if (askedNanosByNode.isEmpty()) {
-            kept.clear();
-            keptBytes = 0;
+            forget();
         }
     }
 
     void add(byte[] entries) {
         count++;
-        if (!askedNanosByNode.isEmpty()) {
-            kept.add(entries);
-            // An array's own size counts, or tiny ones would be too many.
-            keptBytes += entries.length + 32;
-            while (keptBytes > MAX_KEPT_BYTES) {
-                keptBytes -= kept.remove().length + 32;
-            }
+        if (askedNanosByNode.isEmpty()) {
+            // What is kept must be the latest entries, with none left out.
+            forget();
+            return;
         }
+        kept.add(entries);
+        // An array's own size counts, or tiny ones would be too many.
+        keptBytes += entries.length + 32;
+        while (keptBytes > MAX_KEPT_BYTES) {
+            keptBytes -= kept.remove().length + 32;
+        }
+    }
+
+    private void forget() {
+        kept.clear();
+        keptBytes = 0;
     }
 
     /** Null if too many others are copying, or the place is another mirror's or too far back. */

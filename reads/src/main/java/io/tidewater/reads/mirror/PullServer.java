@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Gives mirrors the new rows of the partitions that this node leads, or follows for a leader that is late. */
@@ -41,6 +42,7 @@ final class PullServer {
 
     private final Sources sources;
     private final EventExecutor loop;
+    private final LongAdder sharedAnswers;
 
     // Owned by the loop.
     private final Cache<Topic, Extractor> extractors = Caches.ofCount(64);
@@ -48,7 +50,8 @@ final class PullServer {
     private final Cache<Division, Extracts> shared = Caches.ofCount(64);
     private final Extracts.Budget sharedBudget;
 
-    PullServer(Sources sources, EventExecutor loop) {
+    PullServer(Sources sources, EventExecutor loop, LongAdder sharedAnswers) {
+        this.sharedAnswers = sharedAnswers;
         this.sharedBudget = new Extracts.Budget(sharedBytes(sources.node()));
         this.sources = sources;
         this.loop = loop;
@@ -111,6 +114,7 @@ final class PullServer {
         boolean isShared = pull.topic().subject.shardCount() > 1
                 && part.leader().equals(sources.node().nodeId());
         Rounds.Answer answer = isShared ? readShared(pull, part, through) : null;
+        sharedAnswers.add(answer == null ? 0 : 1);
         return answer == null ? readAlone(pull, part, through) : answer;
     }
 

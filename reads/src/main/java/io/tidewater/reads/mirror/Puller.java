@@ -58,16 +58,29 @@ final class Puller {
         this.loop = loop;
         this.routes = routes;
         peers = sources.node().peers();
-        own = new PullServer(sources, loop);
+        own = new PullServer(
+                sources,
+                loop,
+                sources.node()
+                        .metrics()
+                        .counter(
+                                "mirror_shared_answers_total",
+                                "Answers from rows that were extracted once for all shards"));
         hub = new Hub(loop, () -> routes().tickNanos(), this::callDirectly);
         starts = new Ticks(loop);
 
         peers.serve(MirrorProtocol.PULL, (question, _) -> own.pull(question.pull(), question.part()));
-        peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> hub.pass(question));
+
         Metrics metrics = sources.node().metrics();
         rounds = metrics.counter("mirror_rounds_total", "Times that a mirror has asked for new rows");
         followerAsks =
                 metrics.counter("mirror_follower_asks_total", "Questions put to a follower since its leader was late");
+        LongAdder passed =
+                metrics.counter("mirror_passed_total", "Other nodes' questions that this node passed on as a hub");
+        peers.serve(MirrorProtocol.PASS_PULL, (question, _) -> {
+            passed.increment();
+            return hub.pass(question);
+        });
         reroutes = metrics.counter("mirror_reroutes_total", "Questions sent again since their hub failed or was late");
     }
 

@@ -12,10 +12,14 @@ import io.tidewater.reads.rows.RowLayout;
 import io.tidewater.reads.rows.RowsByKey;
 import io.tidewater.reads.rows.Subject;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChangesTest {
@@ -70,6 +74,40 @@ class ChangesTest {
         assertThat(changes.after("c", Changes.Place.START, original, 0)).isNull();
         changes.tick(TimeUnit.MINUTES.toNanos(1));
         assertThat(changes.after("c", Changes.Place.START, original, 0)).isNotNull();
+    }
+
+    @Test
+    void copiesThatPauseEndAndOverlapInAnyOrderAreExactOrToldToStartAgain() {
+        round(60_000);
+        Map<String, Changes.Place> places = new HashMap<>();
+        Map<String, RowsByKey> copies = new HashMap<>();
+        int whole = 0;
+        for (int step = 0; step < 3_000; step++) {
+            String node = "n" + random.nextInt(3);
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(random.nextInt(2_000));
+            if (random.nextBoolean()) {
+                changes.tick(nowNanos);
+            }
+            round(5);
+            Changes.Place place = Objects.requireNonNullElse(places.remove(node), Changes.Place.START);
+            RowsByKey copy = place.parts() == 0 ? new RowsByKey(LAYOUT) : copies.get(node);
+            Changes.Update update = changes.after(node, place, original, nowNanos);
+            if (update == null) {
+                continue;
+            }
+            update.applyTo(copy, place);
+            if (update.place().parts() < RowsByKey.PARTS) {
+                places.put(node, update.place());
+                copies.put(node, copy);
+            } else {
+                whole++;
+                assertThat(LongStream.range(-KEYS, 0)
+                                .allMatch(key -> Arrays.equals(bytesOf(copy.find(key)), bytesOf(original.find(key)))))
+                        .as("step %d", step)
+                        .isTrue();
+            }
+        }
+        assertThat(whole).isGreaterThan(100);
     }
 
     private void round(int rows) {
