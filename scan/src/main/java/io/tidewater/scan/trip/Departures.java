@@ -27,7 +27,7 @@ final class Departures<R> {
 
     record Departure<R>(Object company, List<R> reads) {}
 
-    private record Waiting<R>(R read, long sinceMillis, long untilMillis) {}
+    private record Waiting<R>(@Nullable Object party, R read, long sinceMillis, long untilMillis) {}
 
     private static final class Line<R> {
         final Deque<Waiting<R>> waiting = new ArrayDeque<>();
@@ -47,10 +47,13 @@ final class Departures<R> {
         this.refuse = refuse;
     }
 
-    /** @param untilMillis after this, the read is no longer worth starting */
-    void add(Object company, R read, long nowMillis, long untilMillis) {
+    /**
+     * @param party if not null, the read leaves only with those of an equal one, which cost nothing more
+     * @param untilMillis after this, the read is no longer worth starting
+     */
+    void add(Object company, @Nullable Object party, R read, long nowMillis, long untilMillis) {
         Line<R> line = lines.computeIfAbsent(company, _ -> new Line<>());
-        line.waiting.add(new Waiting<>(read, nowMillis, untilMillis));
+        line.waiting.add(new Waiting<>(party, read, nowMillis, untilMillis));
         if (++waiting > MAX_WAITING) {
             Line<R> longest = Collections.max(lines.values(), Comparator.comparingInt(some -> some.waiting.size()));
             refuse(longest.waiting.removeFirst());
@@ -91,9 +94,21 @@ final class Departures<R> {
             } else {
                 waiting--;
                 reads.add(next.read());
+                if (next.party() != null) {
+                    takeParty(line, next.party(), reads);
+                    break;
+                }
+            } } return reads; }
+
+    private void takeParty(Line<R> line, Object party, List<R> reads) {
+        for (Iterator<Waiting<R>> others = line.waiting.iterator(); others.hasNext(); ) {
+            Waiting<R> other = others.next();
+            if (party.equals(other.party())) {
+                others.remove();
+                waiting--;
+                reads.add(other.read());
             }
         }
-        return reads;
     }
 
     void ended(Departure<R> trip) {

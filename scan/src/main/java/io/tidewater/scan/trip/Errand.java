@@ -1,5 +1,6 @@
 package io.tidewater.scan.trip;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Cut;
 import java.util.List;
 
@@ -10,8 +11,14 @@ import java.util.List;
  * @param keepsApart whether it may share a trip only with reads of the same terms
  */
 public record Errand<S, P>(Route<S, P> route, Cut open, S shape, Terms terms, boolean keepsApart) {
-    /** Errands for which this is equal may share a trip. */
+    /** Errands for which this is equal wait in one line. */
     Object company() {
-        return keepsApart ? this : List.of(route, open, shape);
+        return List.of(route, open, shape);
+    }
+
+    /** Within a company, only those for which this is equal may share a trip. Null stands for all. */
+    @Nullable
+    Terms party() {
+        return keepsApart ? terms : null;
     }
 }

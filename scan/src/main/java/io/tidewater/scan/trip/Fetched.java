@@ -4,5 +4,9 @@ import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import java.util.List;
 
-/** A read's rows, and the cut that they stand for. */
-public record Fetched(Token cut, List<ColumnBatch> rows) {}
+/**
+ * A read's rows, and the cut that they stand for.
+ *
+ * @param lastNode the one whose answer came last
+ */
+public record Fetched(Token cut, List<ColumnBatch> rows, String lastNode) {}

@@ -150,7 +150,7 @@ final class Trip<S, P> {
                 return;
             }
         }
-        Runnable ending = isTaken ? this::arrive : () -> turnBack(from, failure);
+        Runnable ending = isTaken ? () -> arrive(from) : () -> turnBack(from, failure);
         if (loop.inEventLoop()) {
             ending.run();
         } else {
@@ -164,7 +164,7 @@ final class Trip<S, P> {
         end(isFull ? Passenger::refuse : Passenger::decline);
     }
 
-    private void arrive() {
+    private void arrive(String lastNode) {
         try {
             Cut cut = first.open().withPositions(itinerary.positions());
             Token token = Token.of(List.of(cut));
@@ -172,7 +172,7 @@ final class Trip<S, P> {
             for (List<Passenger<S, P>> alike : passengers.values()) {
                 List<ColumnBatch> given = itinerary.rowsOf(read++);
                 List<ColumnBatch> rows = given == null ? null : basis.complete(cut, given);
-                Optional<Fetched> fetched = rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows));
+                Optional<Fetched> fetched = rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows, lastNode));
                 alike.forEach(passenger -> passenger.answer().complete(fetched));
             }
         } finally {

@@ -63,7 +63,7 @@ public final class Trips {
             long nowMillis = Deadline.nowMillis();
             departures
                     .computeIfAbsent(tableId, _ -> new Departures<>(this::refuse))
-                    .add(company, read, nowMillis, nowMillis + deadline.remainingMillis() / 2);
+                    .add(company, errand.party(), read, nowMillis, nowMillis + deadline.remainingMillis() / 2);
             depart(tableId);
         });
         return read.answer();

@@ -18,7 +18,7 @@ class DeparturesTest {
     void readsThatComeWhileTripsRunShareTheNextAndOtherCompaniesStillLeave() {
         Departures.Departure<Integer> first = leave("a", 0);
         leave("a", 1);
-        IntStream.range(2, 8).forEach(read -> departures.add("a", read, 0, NEVER));
+        IntStream.range(2, 8).forEach(read -> departures.add("a", null, read, 0, NEVER));
         assertThat(departures.next(LIMITS, 0)).isNull();
         assertThat(leave("b", 8).reads()).containsExactly(8);
         assertThat(leave("c", 9)).isNull();
@@ -30,8 +30,8 @@ class DeparturesTest {
 
     @Test
     void aStandingBacklogGoesNewestFirstAndAReadWhoseTimeIsGoneNeverLeaves() {
-        departures.add("a", 0, 0, 500);
-        IntStream.range(1, 12).forEach(read -> departures.add("a", read, 0, read == 5 ? 2_000 : NEVER));
+        departures.add("a", null, 0, 0, 500);
+        IntStream.range(1, 12).forEach(read -> departures.add("a", null, read, 0, read == 5 ? 2_000 : NEVER));
 
         assertThat(departures.next(LIMITS, Backlog.STANDING_MILLIS).reads()).containsExactly(11, 10, 9, 8, 7, 6);
         departures.expire(2_001);
@@ -40,15 +40,24 @@ class DeparturesTest {
     }
 
     @Test
+    void readsThatKeepApartLeaveWithTheirPartyAloneAndTakeNoMorePlacesThanOtherShapes() {
+        IntStream.range(0, 9).forEach(read -> departures.add("rollup", read % 3, read, 0, NEVER));
+
+        assertThat(departures.next(LIMITS, 0).reads()).containsExactly(0, 3, 6);
+        assertThat(departures.next(LIMITS, 0).reads()).containsExactly(1, 4, 7);
+        assertThat(leave("lookup", 9).reads()).containsExactly(9);
+    }
+
+    @Test
     void aFullQueueRefusesTheOldestReadOfTheLongestLine() {
-        departures.add("rare", -1, 0, NEVER);
-        IntStream.range(0, Departures.MAX_WAITING + 1).forEach(read -> departures.add("flood", read, 0, NEVER));
+        departures.add("rare", null, -1, 0, NEVER);
+        IntStream.range(0, Departures.MAX_WAITING + 1).forEach(read -> departures.add("flood", null, read, 0, NEVER));
 
         assertThat(refused).containsExactly(0, 1);
     }
 
     private Departures.Departure<Integer> leave(String company, int read) {
-        departures.add(company, read, 0, NEVER);
+        departures.add(company, null, read, 0, NEVER);
         return departures.next(LIMITS, 0);
     }
 }

@@ -147,15 +147,16 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     /** Counts a statement that was answered without {@link #execute}. */
     public void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
-        log.noteAnswered(sql, access, table, beganNanos, rows);
-    }
+        log.noteAnswered(sql, access, table, beganNanos, rows, null); }
 
     @Override
     public void close() {
         log.close();
     }
 
-    ReadyPlans readyPlans() {
+    QueryLog log() { return log; }
+
+ ReadyPlans readyPlans() {
         return selects.readyPlans();
     }
 

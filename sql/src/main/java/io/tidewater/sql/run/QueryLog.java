@@ -1,5 +1,6 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -82,8 +83,12 @@ final class QueryLog implements AutoCloseable {
         node.background().repeat("Ending abandoned statements", reaper, 1_000, this::endAbandoned);
     }
 
-    /** Such statements can come a hundred thousand times a second, so only some are listed. */
-    void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
+    /**
+ * Such statements can come a hundred thousand times a second, so only some are listed.
+ *
+ * @param tripEnd if it went by a trip, the node that answered last
+ */
+    void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String tripEnd) {
         statements.increment();
         if (beganNanos - listedNanos >= LISTING_GAP_NANOS) {
             listedNanos = beganNanos;
@@ -92,6 +97,9 @@ final class QueryLog implements AutoCloseable {
                     nextId(), request, access, Instant.now().minusNanos(System.nanoTime() - beganNanos), beganNanos);
             query.addTables(List.of(table));
             query.addRows(rows);
+            if (tripEnd != null) {
+                query.noteWait(new Wait(Wait.Cause.TRIP, tripEnd, query.elapsedMicros()));
+            }
             query.end(null);
             ended(query);
         }

@@ -38,7 +38,7 @@ public final class TripReads implements ShortReads {
     private static final CompletableFuture<Optional<QueryPage>> DECLINED =
             CompletableFuture.completedFuture(Optional.empty());
 
-    private final Coordinator coordinator;
+    private final QueryLog log;
     private final ReadyPlans plans;
     private final Readers readers;
     private final ScanRoute scans;
@@ -47,7 +47,7 @@ public final class TripReads implements ShortReads {
     private final LongAdder wasted;
 
     public TripReads(Metrics metrics, Coordinator coordinator, Readers readers, ScanRoute scans, Trips trips) {
-        this.coordinator = coordinator;
+        this.log = coordinator.log();
         this.plans = coordinator.readyPlans();
         this.readers = readers;
         this.scans = scans;
@@ -103,7 +103,7 @@ public final class TripReads implements ShortReads {
             answered.increment();
             ready.noteAnswered();
             long rows = page.batches().isEmpty() ? 0 : page.batches().getFirst().rowCount();
-            coordinator.noteAnswered(request.sql(), access, ready.table, beganNanos, rows);
+            log.noteAnswered(request.sql(), access, ready.table, beganNanos, rows, fetched.orElseThrow().lastNode());
             return Optional.of(page);
         });
     }
