@@ -41,8 +41,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Listens for PostgreSQL's clients. Each connection has a platform thread, which reads its socket and runs its
- * statements, so a client that reads slowly holds back its own query and no other.
+ * Listens for PostgreSQL's clients. Each connection has a virtual thread, which reads its socket and sends its
+ * results, so a client that reads slowly holds back its own query and no other. Statements are planned by workers.
  */
 public final class PostgresServer implements AutoCloseable {
     private static final Setting<Integer> MAX_CONNECTIONS =
@@ -111,12 +111,7 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     private void acceptAll() {
-        // Planning recurses over a statement on the caller's stack.
-        ThreadFactory threads = Thread.ofPlatform()
-                .name("postgres-", 1)
-                .stackSize(8 << 20)
-                .daemon()
-                .factory();
+        ThreadFactory threads = Thread.ofVirtual().name("postgres-", 1).factory();
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();

@@ -28,6 +28,6 @@ public record Services(
         long beganNanos = System.nanoTime();
         return Deadline.awaitWithoutLimit(shortReads.answer(request, access))
                 .<QueryResult>map(PageResult::new)
-                .orElseGet(() -> sql.execute(request.begunAt(beganNanos), access, cancel));
+                .orElseGet(() -> workers.await(() -> sql.execute(request.begunAt(beganNanos), access, cancel)));
     }
 }

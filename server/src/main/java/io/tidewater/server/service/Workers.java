@@ -1,5 +1,6 @@
 package io.tidewater.server.service;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
@@ -57,7 +58,10 @@ public final class Workers implements AutoCloseable {
         return CompletableFuture.supplyAsync(work, statements);
     }
 
-    public Executor decoders() {
+    /** The same for a virtual thread, which waits for it. */
+ public <T> T await(Supplier<T> work) { return Deadline.awaitWithoutLimit(query(work)); }
+
+ public Executor decoders() {
         return decoders;
     }
 

@@ -17,9 +17,13 @@ public final class MessageReader {
     /** Up to this size a message needs no share of the budget, so that a full budget stops no ordinary statement. */
     private static final int SMALL_BYTES = 256 << 10;
 
-    private final DataInputStream in;
+    private static final int HEADER_BYTES = 5;
+ private static final int YIELD_BYTES = 64 << 10;
+
+ private final DataInputStream in;
     private final Allowance memory;
     private char lastRequestType;
+ private int unyieldedBytes;
 
     /** The allowance covers the last message, until the next one is asked for. */
     public MessageReader(InputStream in, Allowance memory) {
@@ -76,9 +80,16 @@ public final class MessageReader {
         return (int) length;
     }
 
-    private Message body(char type, int length) throws IOException {
+    @SuppressWarnings("ThreadPriorityCheck")
+ private Message body(char type, int length) throws IOException {
         byte[] body = new byte[length];
         in.readFully(body);
+        unyieldedBytes += length + HEADER_BYTES;
+        if (unyieldedBytes >= YIELD_BYTES) {
+            // Nothing else takes the carrier from a virtual thread whose client keeps it busy.
+            unyieldedBytes = 0;
+            Thread.yield();
+        }
         return new Message(type, body);
     }
 }
