@@ -37,7 +37,7 @@ lives and its mirror's thread stalls. The Python client does the same with `/hea
 **A client uses four nodes, and one more for each 20 reads a second or each read in flight.** Going round all nodes would open 300
 connections for a dashboard. These numbers are reasoned, not tuned.
 
-**HTTP begins and ends on the event loop** if the body and the rows are small. **PostgreSQL keeps a thread for each connection**, and
+**HTTP begins and ends on the event loop** if the body and the rows are small. **PostgreSQL has a thread for each connection**, now a virtual one, and
 remembers its latest queries' rewritten text and types. Rewriting that port for event loops was not tried: every statement but a short
 read blocks, as do COPY and a slow reader.
 
@@ -48,3 +48,20 @@ readers, the interface's threads took about 18 µs for a native lookup, 41 µs o
 mirror's thread 25 to 29 µs more. No change was measured by itself.
 
 So HTTP costs about 1.5 times as much as the Java client there, and PostgreSQL well over twice.
+
+## Against a client that shares no packet
+
+The Java client's 19 µs come from tens of reads in each packet, which one connection for each reader cannot have. So `native_apart` gives every reader its own client. These are single runs
+of `bench-reads --producers 60 --readers 384 --warmup 14 --seconds 4`, in turn on one cluster of three nodes on six cores of an idle machine. The last had a cluster of its own, and 17 s to warm up.
+
+| Way | Reads a second | CPU for one, µs | Against `native` | Against `native_apart` |
+|---|---|---|---|---|
+| `native` | 102,000 | 19 | | |
+| `native_apart` | 36,000 | 79 | 4.0 | |
+| HTTP | 42,000 | 74 | 3.8 | 0.9 |
+| PostgreSQL on platform threads | 45,000 | 81 | 4.2 | 1.0 |
+| **PostgreSQL on virtual threads** | 82,000 | 55 | 2.8 | 0.7 |
+
+So the packets are the cost, and the target of 1.5 against `native` is missed by all three. A profile of HTTP agreed: sending, receiving and waking took two fifths of its thread, parsing JSON a twentieth,
+and nothing else stood out, so it was left as it was. A platform thread for PostgreSQL also slept twice for each read. Virtual threads do that without the kernel. Their stacks are small and nothing preempts them,
+so planning moved to the workers, and a connection yields after each 64 KiB.

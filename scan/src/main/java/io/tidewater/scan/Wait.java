@@ -17,8 +17,8 @@ public record Wait(Cause cause, String node, long micros) {
         /** For a place among the running queries. */
         TURN,
         /** For a trip to leave and come back. The node is the one that answered last. */
- TRIP,
- FILE_LIST,
+        TRIP,
+        FILE_LIST,
         /** A task's round trip, less the time for which it ran. */
         MESSAGES,
         KEY_INDEX,

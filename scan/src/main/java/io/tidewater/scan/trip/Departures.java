@@ -98,7 +98,10 @@ final class Departures<R> {
                     takeParty(line, next.party(), reads);
                     break;
                 }
-            } } return reads; }
+            }
+        }
+        return reads;
+    }
 
     private void takeParty(Line<R> line, Object party, List<R> reads) {
         for (Iterator<Waiting<R>> others = line.waiting.iterator(); others.hasNext(); ) {

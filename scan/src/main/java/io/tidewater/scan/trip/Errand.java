@@ -1,8 +1,8 @@
 package io.tidewater.scan.trip;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.core.Cut;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One read that a trip can carry.

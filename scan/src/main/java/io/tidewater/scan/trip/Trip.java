@@ -172,7 +172,8 @@ final class Trip<S, P> {
             for (List<Passenger<S, P>> alike : passengers.values()) {
                 List<ColumnBatch> given = itinerary.rowsOf(read++);
                 List<ColumnBatch> rows = given == null ? null : basis.complete(cut, given);
-                Optional<Fetched> fetched = rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows, lastNode));
+                Optional<Fetched> fetched =
+                        rows == null ? Optional.empty() : Optional.of(new Fetched(token, rows, lastNode));
                 alike.forEach(passenger -> passenger.answer().complete(fetched));
             }
         } finally {

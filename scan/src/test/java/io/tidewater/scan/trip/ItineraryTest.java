@@ -1,10 +1,11 @@
 package io.tidewater.scan.trip;
 
-import org.junit.jupiter.api.Test;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** The simulation runs itineraries under faults, but has one schema and one read for each trip. */
 class ItineraryTest {

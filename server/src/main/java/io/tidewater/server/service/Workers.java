@@ -59,9 +59,11 @@ public final class Workers implements AutoCloseable {
     }
 
     /** The same for a virtual thread, which waits for it. */
- public <T> T await(Supplier<T> work) { return Deadline.awaitWithoutLimit(query(work)); }
+    public <T> T await(Supplier<T> work) {
+        return Deadline.awaitWithoutLimit(query(work));
+    }
 
- public Executor decoders() {
+    public Executor decoders() {
         return decoders;
     }
 

@@ -147,16 +147,19 @@ public final class Coordinator implements SqlService, AutoCloseable {
 
     /** Counts a statement that was answered without {@link #execute}. */
     public void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows) {
-        log.noteAnswered(sql, access, table, beganNanos, rows, null); }
+        log.noteAnswered(sql, access, table, beganNanos, rows, null);
+    }
 
     @Override
     public void close() {
         log.close();
     }
 
-    QueryLog log() { return log; }
+    QueryLog log() {
+        return log;
+    }
 
- ReadyPlans readyPlans() {
+    ReadyPlans readyPlans() {
         return selects.readyPlans();
     }
 

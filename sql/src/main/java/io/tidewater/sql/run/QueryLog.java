@@ -1,12 +1,12 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.scan.Wait;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.core.wire.Method;
+import io.tidewater.scan.Wait;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.sql.Access;
@@ -84,11 +84,12 @@ final class QueryLog implements AutoCloseable {
     }
 
     /**
- * Such statements can come a hundred thousand times a second, so only some are listed.
- *
- * @param tripEnd if it went by a trip, the node that answered last
- */
-    void noteAnswered(String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String tripEnd) {
+     * Such statements can come a hundred thousand times a second, so only some are listed.
+     *
+     * @param tripEnd if it went by a trip, the node that answered last
+     */
+    void noteAnswered(
+            String sql, Access access, TableDefinition table, long beganNanos, long rows, @Nullable String tripEnd) {
         statements.increment();
         if (beganNanos - listedNanos >= LISTING_GAP_NANOS) {
             listedNanos = beganNanos;

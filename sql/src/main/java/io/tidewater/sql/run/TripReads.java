@@ -103,7 +103,13 @@ public final class TripReads implements ShortReads {
             answered.increment();
             ready.noteAnswered();
             long rows = page.batches().isEmpty() ? 0 : page.batches().getFirst().rowCount();
-            log.noteAnswered(request.sql(), access, ready.table, beganNanos, rows, fetched.orElseThrow().lastNode());
+            log.noteAnswered(
+                    request.sql(),
+                    access,
+                    ready.table,
+                    beganNanos,
+                    rows,
+                    fetched.orElseThrow().lastNode());
             return Optional.of(page);
         });
     }

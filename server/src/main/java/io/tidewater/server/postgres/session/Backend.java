@@ -74,8 +74,8 @@ final class Backend {
         }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
         String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat.sql());
-        SqlService.Description found =
-                flat.rollUp(explaining(sql, () -> services.workers().await(() -> services.sql().describe(text, access))));
+        SqlService.Description found = flat.rollUp(explaining(
+                sql, () -> services.workers().await(() -> services.sql().describe(text, access))));
         known.description = dialect.wasTimeless() ? found : null;
         known.version = version;
         return found;
@@ -183,7 +183,8 @@ final class Backend {
                 change.sql(),
                 text,
                 deadline,
-                (at, access) -> services.workers().await(() -> services.sql().evaluate(request(text, parameters, at, deadline), access, cancel)));
+                (at, access) -> services.workers()
+                        .await(() -> services.sql().evaluate(request(text, parameters, at, deadline), access, cancel)));
         if (insertion.rows().rowCount() > 0) {
             write(insertion.table(), insertion.rows());
         }

@@ -18,12 +18,12 @@ public final class MessageReader {
     private static final int SMALL_BYTES = 256 << 10;
 
     private static final int HEADER_BYTES = 5;
- private static final int YIELD_BYTES = 64 << 10;
+    private static final int YIELD_BYTES = 64 << 10;
 
- private final DataInputStream in;
+    private final DataInputStream in;
     private final Allowance memory;
     private char lastRequestType;
- private int unyieldedBytes;
+    private int unyieldedBytes;
 
     /** The allowance covers the last message, until the next one is asked for. */
     public MessageReader(InputStream in, Allowance memory) {
@@ -81,7 +81,7 @@ public final class MessageReader {
     }
 
     @SuppressWarnings("ThreadPriorityCheck")
- private Message body(char type, int length) throws IOException {
+    private Message body(char type, int length) throws IOException {
         byte[] body = new byte[length];
         in.readFully(body);
         unyieldedBytes += length + HEADER_BYTES;

@@ -30,7 +30,7 @@ public final class MessageWriter {
 
     /** If {@code body} fails, nothing of the message is sent. */
     @SuppressWarnings("ThreadPriorityCheck")
- public void send(char type, Consumer<ByteBuf> body) {
+    public void send(char type, Consumer<ByteBuf> body) {
         int start = buffer.writerIndex();
         buffer.writeByte(type).writeInt(0);
         try {
@@ -42,8 +42,8 @@ public final class MessageWriter {
         buffer.setInt(start + 1, buffer.writerIndex() - start - 1);
         if (buffer.writerIndex() >= SEND_AT_BYTES) {
             flush();
- // Nothing else takes the carrier from a virtual thread whose client keeps up.
- Thread.yield();
+            // Nothing else takes the carrier from a virtual thread whose client keeps up.
+            Thread.yield();
         }
     }
 
