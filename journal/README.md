@@ -41,6 +41,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [slow-or-dead](slow-or-dead.md) | Telling an overloaded node from a dead one |
 | [failover-with-many-producers](failover-with-many-producers.md) | A failover as a storm of connections |
 | [voters-left-alone](voters-left-alone.md) | Why voters of a large cluster do nothing else, and handing over the lead |
+| [leaders-follow-cpu](leaders-follow-cpu.md) | Keeping cold and starved machines from leading |
 | [ring-placement](ring-placement.md) | Replica sets as windows on a ring |
 | [spreading-news](spreading-news.md) | Sending the cluster's state to many nodes |
 | [voters-and-old-disks](voters-and-old-disks.md) | Why a restarted voter asks all the others before it votes |

@@ -32,7 +32,20 @@ The rest follows batches and rounds, which three busy nodes share among hundreds
 
 The compiler's settings ran side by side, on twelve nodes each of one cluster. Machines differ by more than some of these effects.
 
-The way to 40 cores is probably to let few nodes lead while the load is light. That was not built. It gives up the other nodes' disks for the backlog of an outage.
+[Keeping the logs on fewer nodes](few-log-nodes.md) later brought the 124 cores to 75.
+
+## An idle node
+
+These are wake-ups a second and percent of a core, on a shared machine, for a node that is no voter, 40 s after a load on three tables. The first column is from 12 nodes and the others from 8, so trust the wake-ups.
+
+| Threads | Before | With partitions | Without |
+|---|---|---|---|
+| ZGC's director | 95, 0.87 | 99, 0.54 | 99, 0.54 |
+| The log | 31, 1.01 | 21, 0.71 | 0, 0.04 |
+| Timers and the sampling of lag | 37, 0.51 | 7, 0.15 | 8, 0.19 |
+| All, beside the compiler | 222, 3.5 | 172, 2.0 | 158, 1.75 |
+
+Lag is now sampled only after a partition has moved, and a log without replicas ticks every 2 s. I found no flag for the director's hundred wake-ups. A log with replicas was not changed: its wake-ups are ticks and pings, which its lease of 600 ms needs.
 
 ## The collector
 

@@ -19,13 +19,15 @@ raised its floor in every round, which was mended at the same time. Reads notice
 | Followers keep a connection to every node | An idle one costs nothing |
 | A voter answers another's question on a platform thread | Virtual threads waited behind queries for longer than the 500 ms allowed |
 
+With these, killing the leader of 300 nodes in the burst stalled writes for 0.3 s, in one run.
+
 Real-time priority for Ratis's threads was only reasoned about. It starts them at the election, so they would have to inherit it, and so would any shared thread that one of them happened to start.
 
 ## Three smaller faults
 
 - **A dead node kept its replicas for more than 70 s**, where 60 is set. The leader had been killed meanwhile, and its successor counted again from zero. Every voter now counts from when it applied the verdict.
 - **A planned stop of the leader left none for up to 2.3 s.** It now names a successor. Ratis's forced election skips the pre-vote, so a successor that lacks an entry, or has
-  restarted and may not vote, would depose the leader and then lose. So it accepts only with the leader's whole log and an open gate.
+  restarted and may not vote, would depose the leader and then lose. So it accepts only with the leader's whole log and an open gate. On nine local nodes, the successor led 59 ms after it stood.
 - **A starved node was declared down for 0.3 s, and refused a write.** Its peers had suspected it, which halved the timeout for one heartbeat. The log does not show how long it was silent.
   A suspect now also needs a whole timeout since its last answer, which a paused node has had by then anyway. The refusal was its own log's, which had missed its followers for a second. The node that
   forwards a write now waits that out, as it does a change of leader.
