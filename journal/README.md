@@ -137,6 +137,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | [checker-beyond-appends](checker-beyond-appends.md) | Widening the checker to names, keys, retention and restores |
 | [checker-and-mirrors](checker-and-mirrors.md) | Checking the answers that mirrors give |
 | [benchmark-checking](benchmark-checking.md) | Checking every answer at 4M rows a second |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Finding flaky tests, and passing on two cores |
 
 ## Reports of runs
 

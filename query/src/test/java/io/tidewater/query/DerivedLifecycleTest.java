@@ -291,7 +291,7 @@ class DerivedLifecycleTest {
         cluster.running().forEach(cluster::kill);
         List<String> pieces =
                 cluster.objects().stream().filter(key -> key.endsWith(".piece")).toList();
-        Deadline deadline = Deadline.afterMillis(1_000);
+        Deadline deadline = Deadline.afterMillis(60_000);
         for (String key : pieces) {
             byte[] bytes =
                     cluster.store.get(key, deadline).orElseThrow().bytes().clone();

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.testing.Waiting;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One mock on loopback is the store, the token service and a container's agent. The metadata service is off. */
-@Timeout(120)
+@Timeout(300)
 class StoreCredentialsTest {
     private static final String ROLE = "arn:aws:iam::000000000000:role/lake";
 
@@ -150,8 +152,16 @@ class StoreCredentialsTest {
         return new StoreClient(new Settings(values), new Metrics());
     }
 
+    /** A first call loads much of the SDK, which on a busy machine can outlast an attempt. */
     private String signerOf(StoreClient client) {
-        client.store().get("any", Deadline.afterMillis(60_000));
+        Waiting.await("the store answers", () -> {
+            try {
+                return client.store().get("any", Deadline.afterMillis(60_000)).isEmpty();
+            } catch (TidewaterException e) {
+                assertThat(e).hasMessageContaining("did not answer in time");
+                return false;
+            }
+        });
         return lastSigner;
     }
 

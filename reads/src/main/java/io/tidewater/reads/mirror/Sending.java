@@ -26,7 +26,7 @@ final class Sending {
 
     private final Routes routes;
     private final int row;
-    private final Map<Rounds.Ask, Copies> open = new IdentityHashMap<>();
+    private final IdentityHashMap<Rounds.Ask, Copies> open = new IdentityHashMap<>();
 
     /** The hubs that have answered nothing yet. */
     private final Map<String, List<Rounds.Ask>> silent = new HashMap<>();

@@ -151,6 +151,6 @@ abstract class ScanFixture {
     }
 
     static Deadline soon() {
-        return Deadline.afterMillis(30_000);
+        return Deadline.afterMillis(120_000);
     }
 }

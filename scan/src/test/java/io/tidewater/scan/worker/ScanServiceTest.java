@@ -148,6 +148,8 @@ class ScanServiceTest extends ScanFixture {
     @Test
     void aGapFailsTheScanAndNamesItsPartition() {
         write(30, 30);
+        // The engines are up after this, so the short deadline goes to the gap alone.
+        assertExact(table.cut());
         nodes.forEach(node -> node.held = ranges -> ranges.minus(PositionRanges.of(4, 5, 6)));
         BatchStream result = nodes.getFirst().scans.scan(all(table.cut(), "FROM r"), Deadline.afterMillis(5_000));
         assertThat(failureOf(result)).hasMessageContaining("Partition 4");

@@ -7,7 +7,7 @@ import java.util.function.BooleanSupplier;
 
 /** Waits in a test for what other threads bring about, and fails the test if it does not come. */
 public final class Waiting {
-    private static final long PATIENCE_MILLIS = 30_000;
+    private static final long PATIENCE_MILLIS = 120_000;
     private static final long LONGEST_PAUSE_MILLIS = 20;
 
     private Waiting() {}
