@@ -31,13 +31,7 @@ class LeaderWaitsTest {
     @Test
     void aWaitFromBeforeARestoreIsNotPassedByTheNewEpochs() {
         answers.put("state", stateOf(1));
-        StageSources sources = new StageSources(
-                fake(PartitionLogs.class),
-                fake(HotTier.class),
-                fake(Catalog.class),
-                fake(DerivedStages.class),
-                () -> false);
-        LeaderWaits waits = new LeaderWaits("n1", fake(Cluster.class), sources, Runnable::run);
+        LeaderWaits waits = waits();
         CompletableFuture<?> before = awaitDurable(waits, Position.of(1, 5));
         assertThat(before).isNotDone();
 
@@ -45,6 +39,32 @@ class LeaderWaitsTest {
         answers.put("knownBoundary", new long[] {Position.of(20_001, 1)});
         assertThat(awaitDurable(waits, Position.of(20_001, 1))).isCompleted();
         assertThat(before).isCompletedExceptionally();
+    }
+
+    @Test
+    void aWaitForDurableEndsOnlyOnceTheReplicasKnow() {
+        answers.put("state", stateOf(1));
+        answers.put("knownBoundary", new long[] {Position.of(1, 5)});
+        CompletableFuture<Void> replicated = new CompletableFuture<>();
+        CompletableFuture<Void> spread = new CompletableFuture<>();
+        answers.put("await", replicated);
+        CompletableFuture<?> wait = awaitDurable(waits(), Position.of(1, 5));
+        answers.put("await", spread);
+
+        replicated.complete(null);
+        assertThat(wait).isNotDone();
+        spread.complete(null);
+        assertThat(wait).isCompleted();
+    }
+
+    private LeaderWaits waits() {
+        StageSources sources = new StageSources(
+                fake(PartitionLogs.class),
+                fake(HotTier.class),
+                fake(Catalog.class),
+                fake(DerivedStages.class),
+                () -> false);
+        return new LeaderWaits("n1", fake(Cluster.class), sources, Runnable::run);
     }
 
     private static CompletableFuture<?> awaitDurable(LeaderWaits waits, long position) {
