@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A write wakes a dozen threads in turn, and Linux may leave any of them waiting a whole tick behind a seal or the
  * compiler. A thread that is busy gains nothing from priority and would starve the rest, so it loses it.
+ *
+ * <p>On a small machine they and the compiler also get larger shares of ordinary time. A cold node that is saturated would
+ * otherwise compile so little that it stays cold. See {@code journal/small-machines.md}.
  */
 public final class PromptThreads {
     private static final Logger LOG = LoggerFactory.getLogger(PromptThreads.class);
@@ -35,13 +38,20 @@ public final class PromptThreads {
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final Pattern PROMPT = Pattern.compile(
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
-    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
+private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
     /** A process that uses less between two reviews has no thread that starves another. */
     private static final long QUIET_NANOS = REVIEW_NANOS / 8;
 
-    private static final int SCHED_OTHER = 0;
+    /** With more cores the compiler finds one. */
+private static final int MAX_CROWDED_CORES = 4;
+
+private static final int COMPILER_NICENESS = -10;
+private static final int PROMPT_NICENESS = -5;
+private static final int PRIO_PROCESS = 0;
+private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
     private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
     private static final int CALLING_THREAD = 0;
@@ -54,7 +64,9 @@ public final class PromptThreads {
                     Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
-    private PromptThreads() {}
+    private final MethodHandle setNiceness = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+
+private PromptThreads() {}
 
     /** For a process that runs one node. On one core, a real-time thread could spin waiting for one that it keeps from running. */
     public static void start(Map<String, String> given) {
@@ -96,10 +108,13 @@ public final class PromptThreads {
 
     private void consider(Path thread) {
         try {
-            if (!watched.containsKey(thread)
-                    && PROMPT.matcher(Files.readString(thread.resolve("comm"))).matches()) {
-                watched.put(thread, new ThreadStanding(sample(thread)));
-            }
+            String name = watched.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
+if (PROMPT.matcher(name).matches()) {
+ watched.put(thread, new ThreadStanding(sample(thread)));
+ favour(idOf(thread), PROMPT_NICENESS);
+} else if (COMPILER.matcher(name).matches()) {
+ favour(idOf(thread), COMPILER_NICENESS);
+}
         } catch (IOException _) {
             // The thread has ended since it was listed.
         }
@@ -107,7 +122,7 @@ public final class PromptThreads {
 
     private void review(Path thread, ThreadStanding standing) {
         try {
-            int threadId = Integer.parseInt(thread.getFileName().toString());
+            int threadId = idOf(thread);
             switch (standing.review(sample(thread))) {
                 case PROMOTE -> setPriority(threadId, WRITE_PRIORITY);
                 case DEMOTE -> setPriority(threadId, 0);
@@ -118,7 +133,18 @@ public final class PromptThreads {
         }
     }
 
-    private static Sample sample(Path thread) throws IOException {
+    private static int idOf(Path thread) { return Integer.parseInt(thread.getFileName().toString()); }
+
+/** A process without the right goes on as it is. */
+private void favour(int threadId, int niceness) {
+ if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
+  try {
+   int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
+  } catch (Throwable e) { throw new IllegalStateException("Cannot call setpriority", e); }
+ }
+}
+
+private static Sample sample(Path thread) throws IOException {
         String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
         return new Sample(Long.parseLong(nanos[0]) + Long.parseLong(nanos[1]), System.nanoTime());
     }
