@@ -70,9 +70,11 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 
 | Entry | About |
 |---|---|
-| [mirrors](mirrors.md) | Answering short reads from memory, with roots and branches |
 | [trips](trips.md) | Taking the cut and the rows in one call |
 | [overloaded-reads](overloaded-reads.md) | Why an overload of reads lasted, and what bounds it now |
+| [mirrors](mirrors.md) | Answering short reads from memory |
+| [hubs](hubs.md) | Rounds through a grid of hubs, in place of roots, branches and relays |
+| [mirrors-under-overload](mirrors-under-overload.md) | Starting mirrors by copies, and keeping their reads off the general path |
 | [followers-vouch](followers-vouch.md) | Followers that answer for a late leader |
 | [watermarks-on-demand](watermarks-on-demand.md) | Why watermarks are asked of leaders and not gossiped |
 | [frozen-nodes-in-reads](frozen-nodes-in-reads.md) | How a reader finds frozen nodes by itself |

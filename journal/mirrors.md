@@ -26,7 +26,7 @@ read has come, so the only way to make it cheap is to share that message.
 | **Hold all recent rows of the columns that a statement reads, and pull what is new** | Chosen. No key misses, and a leader's work follows the rows and the rounds, not the reads |
 | Push rows in fixed rounds | Not built. A push proves nothing about a read that came after it was sent, unless clocks agree or a nonce goes round, which is a pull. It also works when nobody reads |
 | Every busy node asks every leader | Built (`b05f0c4`), and replaced in `74671e0e`: see below |
-| **Two owners ask the leaders, and busy nodes copy an owner** | Chosen from 8 nodes on |
+| Two owners ask the leaders, and busy nodes follow an owner as its *branches* | Built (`74671e0e`), and replaced in turn by [hubs](hubs.md) |
 
 The price is memory. Five minutes of `halyard`'s sensors are 4.7 GB even at 13 bytes a row, so three nodes of 4 GiB cannot mirror them, and those lookups stay on the
 general path. A mirror finds that out from 300 ms of new rows, before it scans anything. Views always fit, since their rows merge.
@@ -65,8 +65,8 @@ On nine nodes of one machine, pausing an owner that also led partitions, for 300
 - **A follower's schema proves nothing.** A leader refuses a pull under an older schema than its own, and we let followers apply the same test. But a follower can hold rows of a widened column before it hears of the
   `ALTER`, and a mirror would have kept four of their eight bytes. That was found by reading the code. Log messages now carry the sender's version of the cluster's state, and a follower that is behind does not vouch.
 - **Hedging fed overload.** Asking followers at twice the usual time made 3.6 such questions in each round on 48 busy machines, and 38 on 99. It is now three times, and far later when many leaders are late.
-- **Replacing owners at once stopped all reads.** After the loss of a zone of 300 nodes, about 44 new owners each loaded a shard by a scan on every node, and reads failed for over 37 s. That cause is likely, not proved. A twin now
-  serves alone while the other owner is down. **This is unmeasured**, since the one cluster that was to test it [was overloaded beforehand](runs-large-clusters.md#a-cluster-that-never-recovered-from-its-start), and the zone's return would still start all those loads together. A new owner should copy its twin, as a branch does.
+- **Replacing owners at once stopped all reads.** After the loss of a zone of 300 nodes, about 44 new owners each loaded a shard by a scan on every node, and reads failed for over 37 s. That cause is likely, not proved.
+  Letting a twin serve alone was the first answer, and [copies](mirrors-under-overload.md) are the present one.
 - We expected new and cold nodes to be the easy case. With 256 readers at once they answered 99 a second for 8 s, because all parsed and planned the same statement. One now plans while the others wait.
 
 ## Not built

@@ -76,6 +76,19 @@ A cache was trained on 25 s of `halyard --scale 0.02`, with method profiles. One
 It shortens the start, and the cold time under load not at all: the JDK 25 keeps profiles but no compiled code. It was dropped, since it also takes 78 MB and a training run for each
 build of the JDK. Warming a node before it leads was not tried.
 
+## A cold node that stays cold
+
+Twelve log nodes took their share of the burst from their start, with all its reads. On the two slowest machines the real-time threads had 55% of a core, the tunnel about 50 and the host 22. A dozen ordinary
+threads shared the rest, so C2 got 5 to 7% for half a minute, where it took 25 to 45% on the quicker ones. The mirrors' thread was one of that dozen: it is promoted only if it mostly sleeps, and waiting for a core
+counts as being busy. Its answers took over 3 s while acknowledgments took 0.2.
+
+| Same machines, one run each | Reads took over 5 s until | Failed reads |
+|---|---|---|
+| As it was | 45 s; and over 35 s in a second, shorter run | Some in the first |
+| A script gave the compiler and the prompt threads `nice -10` | 20 s | None |
+
+The node now does that itself on up to four cores, with -5 for the prompt threads, since [a busy one has starved sealing before](fair-cpu.md). Lowering the other threads would need no rights, but would also put them behind every other process.
+
 ## Rounds that made more rounds
 
 | Seen on 99 nodes | Cause | Change |
