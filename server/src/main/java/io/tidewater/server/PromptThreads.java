@@ -39,19 +39,19 @@ public final class PromptThreads {
     private static final Pattern PROMPT = Pattern.compile(
             "(log-sync|controller|raft-[a-z]+|(log|native|reads|trips|peers|heartbeats)-\\d[-\\d]*)\\s*");
     private static final Pattern COMPILER = Pattern.compile("C[12] CompilerThre\\w*\\s*");
-private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final int REVIEWS_PER_SEARCH = 20;
 
     /** A process that uses less between two reviews has no thread that starves another. */
     private static final long QUIET_NANOS = REVIEW_NANOS / 8;
 
     /** With more cores the compiler finds one. */
-private static final int MAX_CROWDED_CORES = 4;
+    private static final int MAX_CROWDED_CORES = 4;
 
-private static final int COMPILER_NICENESS = -10;
-private static final int PROMPT_NICENESS = -5;
-private static final int PRIO_PROCESS = 0;
-private static final int SCHED_OTHER = 0;
+    private static final int COMPILER_NICENESS = -10;
+    private static final int PROMPT_NICENESS = -5;
+    private static final int PRIO_PROCESS = 0;
+    private static final int SCHED_OTHER = 0;
     private static final int SCHED_RR = 2;
     private static final int SCHED_RESET_ON_FORK = 0x4000_0000;
     private static final int CALLING_THREAD = 0;
@@ -64,9 +64,12 @@ private static final int SCHED_OTHER = 0;
                     Linker.nativeLinker().defaultLookup().findOrThrow("sched_setscheduler"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS));
 
-    private final MethodHandle setNiceness = Linker.nativeLinker().downcallHandle(Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"), FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    private final MethodHandle setNiceness = Linker.nativeLinker()
+            .downcallHandle(
+                    Linker.nativeLinker().defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
-private PromptThreads() {}
+    private PromptThreads() {}
 
     /** For a process that runs one node. On one core, a real-time thread could spin waiting for one that it keeps from running. */
     public static void start(Map<String, String> given) {
@@ -109,12 +112,12 @@ private PromptThreads() {}
     private void consider(Path thread) {
         try {
             String name = watched.containsKey(thread) ? "" : Files.readString(thread.resolve("comm"));
-if (PROMPT.matcher(name).matches()) {
- watched.put(thread, new ThreadStanding(sample(thread)));
- favour(idOf(thread), PROMPT_NICENESS);
-} else if (COMPILER.matcher(name).matches()) {
- favour(idOf(thread), COMPILER_NICENESS);
-}
+            if (PROMPT.matcher(name).matches()) {
+                watched.put(thread, new ThreadStanding(sample(thread)));
+                favour(idOf(thread), PROMPT_NICENESS);
+            } else if (COMPILER.matcher(name).matches()) {
+                favour(idOf(thread), COMPILER_NICENESS);
+            }
         } catch (IOException _) {
             // The thread has ended since it was listed.
         }
@@ -133,18 +136,22 @@ if (PROMPT.matcher(name).matches()) {
         }
     }
 
-    private static int idOf(Path thread) { return Integer.parseInt(thread.getFileName().toString()); }
+    private static int idOf(Path thread) {
+        return Integer.parseInt(thread.getFileName().toString());
+    }
 
-/** A process without the right goes on as it is. */
-private void favour(int threadId, int niceness) {
- if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
-  try {
-   int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
-  } catch (Throwable e) { throw new IllegalStateException("Cannot call setpriority", e); }
- }
-}
+    /** A process without the right goes on as it is. */
+    private void favour(int threadId, int niceness) {
+        if (Runtime.getRuntime().availableProcessors() <= MAX_CROWDED_CORES && setPriority(threadId, 0)) {
+            try {
+                int _ = (int) setNiceness.invokeExact(PRIO_PROCESS, threadId, niceness);
+            } catch (Throwable e) {
+                throw new IllegalStateException("Cannot call setpriority", e);
+            }
+        }
+    }
 
-private static Sample sample(Path thread) throws IOException {
+    private static Sample sample(Path thread) throws IOException {
         String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
         return new Sample(Long.parseLong(nanos[0]) + Long.parseLong(nanos[1]), System.nanoTime());
     }
