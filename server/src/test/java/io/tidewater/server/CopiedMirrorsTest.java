@@ -30,7 +30,7 @@ class CopiedMirrorsTest {
             InProcessCluster.eventually(() -> writeAndRead() && owners().size() >= 2);
 
             int leaver = owners().getFirst();
-            running.remove((Integer) leaver);
+            running.removeIf(node -> node == leaver);
             long copies = sum("mirror_copies_total");
             cluster.stop(leaver);
             InProcessCluster.eventually(() -> writeAndRead() && sum("mirror_copies_total") > copies);
