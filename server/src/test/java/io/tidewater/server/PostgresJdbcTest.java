@@ -1,16 +1,13 @@
 package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,55 +17,21 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
-import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
-import org.postgresql.util.PSQLException;
 
-/** The PostgreSQL port of a whole cluster, through pgJDBC. */
-class PostgresJdbcTest {
+/** Types, statements, copies, errors and metadata. */
+class PostgresJdbcTest extends PostgresFixture {
     private static final String ENDLESS = "SELECT count(*) FROM range(1000000000000000) WHERE range % 7 = 8";
-
-    private static InProcessCluster cluster;
-    private Connection connection;
-    private Connection other;
-
-    @BeforeAll
-    static void start(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, Map.of());
-    }
-
-    @AfterAll
-    static void stop() {
-        cluster.close();
-    }
-
-    @BeforeEach
-    void connect() throws SQLException {
-        connection = open(0, "");
-        other = open(1, "");
-    }
-
-    @AfterEach
-    void disconnect() throws SQLException {
-        connection.close();
-        other.close();
-    }
 
     @ParameterizedTest
     @ValueSource(strings = {"binaryTransfer=false", "prepareThreshold=-1", "preferQueryMode=simple"})
@@ -176,129 +139,6 @@ class PostgresJdbcTest {
                 .isEqualTo("22023");
         assertThat(stateOf(() -> run("SET tidewater.levle = durable"))).isEqualTo("42704");
         assertThat(stateOf(() -> run("SET TIME ZONE 'Europe/Berlin'"))).isEqualTo("0A000");
-    }
-
-    @Test
-    void aBlockReadsAPlainViewsTablesAtItsCut() throws SQLException {
-        run(
-                "CREATE TABLE lefts (n INTEGER) WITH (partitions = 1); CREATE TABLE rights (n INTEGER) WITH (partitions = 1)");
-        run(
-                "CREATE VIEW sides AS FROM lefts UNION ALL FROM rights; CREATE VIEW side_count AS SELECT count(*) FROM sides");
-        assertThat(run("SELECT viewname FROM pg_catalog.pg_views ORDER BY 1")).containsExactly("side_count", "sides");
-        connection.setAutoCommit(false);
-        assertThat(run("SELECT * FROM side_count")).containsExactly("0");
-        run(other, "INSERT INTO rights VALUES (1)");
-        assertThat(run("SELECT * FROM side_count")).containsExactly("0");
-        connection.commit();
-        assertThat(run("SELECT * FROM side_count")).containsExactly("1");
-        run(other, "DROP TABLE lefts");
-    }
-
-    @Test
-    void withinABlockANameNeverPassesToAnotherTableOrView() throws SQLException {
-        run("CREATE TABLE blue (n INTEGER); CREATE TABLE green (n INTEGER); INSERT INTO blue VALUES (1)");
-        run("CREATE MATERIALIZED VIEW tally AS SELECT n, count(*) AS c FROM blue GROUP BY 1");
-        connection.setAutoCommit(false);
-        assertThat(run("SELECT n FROM blue")).containsExactly("1");
-        run(
-                other,
-                "ALTER TABLE blue RENAME TO retired; ALTER TABLE green RENAME TO blue; DROP MATERIALIZED VIEW tally");
-        run(other, "CREATE MATERIALIZED VIEW tally AS SELECT n, count(*) AS c FROM blue GROUP BY 1");
-
-        var savepoint = connection.setSavepoint();
-        for (String sql : List.of("SELECT n FROM blue", "SELECT c FROM tally", "INSERT INTO blue VALUES (2)")) {
-            assertThat(stateOf(() -> run(sql))).as(sql).isEqualTo("40001");
-            connection.rollback(savepoint);
-        }
-        assertThat(run("SELECT n FROM retired")).containsExactly("1");
-        connection.commit();
-        assertThat(run("SELECT n FROM blue")).isEmpty();
-    }
-
-    @Test
-    void aNameThatIsNewInABlockKeepsItsFirstMeaning() throws SQLException {
-        run("CREATE TABLE ash (n INTEGER); CREATE TABLE elm (n INTEGER); INSERT INTO ash VALUES (1)");
-        connection.setAutoCommit(false);
-        assertThat(run("SELECT n FROM ash")).containsExactly("1");
-        run(other, "ALTER TABLE ash RENAME TO tree");
-        assertThat(run("SELECT n FROM tree")).containsExactly("1");
-        run(other, "ALTER TABLE tree RENAME TO ash; ALTER TABLE elm RENAME TO tree");
-
-        assertThat(stateOf(() -> run("SELECT n FROM tree"))).isEqualTo("40001");
-    }
-
-    @Test
-    void aBlockReadsEveryTableAtTheCutOfItsFirstRead() throws SQLException {
-        run("CREATE TABLE early (n INTEGER); CREATE TABLE later (n INTEGER)");
-        run("CREATE MATERIALIZED VIEW later_count AS SELECT n, count(*) AS c FROM later GROUP BY 1");
-        run("INSERT INTO early VALUES (1); INSERT INTO later VALUES (1)");
-        connection.setAutoCommit(false);
-        assertThat(run("SELECT count(*) FROM early")).containsExactly("1");
-        run(other, "INSERT INTO early VALUES (2); INSERT INTO later VALUES (1); CREATE TABLE newer (n INTEGER)");
-        assertThat(run("SELECT count(*) FROM early, later")).containsExactly("1");
-        assertThat(run("SELECT c FROM later_count")).containsExactly("1");
-        var savepoint = connection.setSavepoint();
-        assertThat(stateOf(() -> run("SELECT * FROM newer"))).isEqualTo("40001");
-        connection.rollback(savepoint);
-        run("SET tidewater.level = durable");
-        run("INSERT INTO early VALUES (3)");
-        assertThat(stateOf(() -> run("DROP TABLE early"))).isEqualTo("25001");
-        assertThat(stateOf(() -> run("SELECT 1"))).isEqualTo("25P02");
-        connection.rollback();
-        assertThat(run("SHOW tidewater.level")).containsExactly("replicated");
-        assertThat(run("SELECT count(*) FROM early")).containsExactly("2");
-    }
-
-    @Test
-    void aBlocksWritesAppearTogetherAtCommitAndNeverAfterARollback() throws SQLException {
-        run("CREATE TABLE held (n INTEGER NOT NULL, note TEXT); CREATE TABLE feed (n INTEGER)");
-        run("INSERT INTO feed VALUES (10)");
-        connection.setAutoCommit(false);
-        run("INSERT INTO held VALUES (0, 'dropped')");
-        connection.rollback();
-        run("INSERT INTO held (n) VALUES (1)");
-        assertThat(run("SELECT n FROM feed")).containsExactly("10");
-        run(other, "INSERT INTO feed VALUES (20)");
-        run("INSERT INTO held SELECT n, 'at the cut' FROM feed");
-        var savepoint = connection.setSavepoint();
-        for (var refused : Map.of(
-                        "INSERT INTO feed VALUES (1)", "0A000",
-                        "SELECT count(*) FROM held", "0A000",
-                        "INSERT INTO held (note) VALUES ('no n')", "23502")
-                .entrySet()) {
-            run("INSERT INTO held VALUES (-1, 'undone')");
-            assertThat(stateOf(() -> run(refused.getKey()))).isEqualTo(refused.getValue());
-            connection.rollback(savepoint);
-        }
-        assertThat(run(other, "SELECT * FROM held")).isEmpty();
-        connection.commit();
-        assertThat(run("SELECT n, note, _position - min(_position) OVER () FROM held ORDER BY n"))
-                .containsExactly("1|null|0", "10|at the cut|1");
-    }
-
-    @Test
-    void aBlockKeepsItsModesAndEndsEvenIfItsCommitFails() throws SQLException {
-        run("CREATE TABLE modes (n INTEGER)");
-        assertThat(stateOf(() -> run("BEGIN READ ONLY; INSERT INTO modes VALUES (1)")))
-                .isEqualTo("25006");
-        run("ROLLBACK; SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE");
-        assertThat(stateOf(() -> run("BEGIN; SELECT * FROM modes; INSERT INTO modes VALUES (1)")))
-                .isEqualTo("0A000");
-        run("COMMIT; BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SELECT * FROM modes");
-        run("SET tidewater.level = durable; INSERT INTO modes VALUES (1)");
-        run(other, "DROP TABLE modes");
-        assertThat(stateOf(() -> run("COMMIT"))).isEqualTo("42P01");
-        assertThat(run("SHOW tidewater.level")).containsExactly("replicated");
-        assertThat(connection.getTransactionIsolation()).isEqualTo(Connection.TRANSACTION_SERIALIZABLE);
-    }
-
-    @Test
-    void writesThatPostgresWouldUndoAreOwnedUpTo() throws SQLException {
-        run("CREATE TABLE kept (n INTEGER)");
-        assertThat((Throwable) failure(() -> run("INSERT INTO kept VALUES (1); INSERT INTO kept VALUES ('x')")))
-                .hasMessageContaining("1 earlier statement(s) of this request took effect");
-        assertThat(stateOf(() -> run("INSERT INTO kept VALUES (2); ROLLBACK"))).isEqualTo("2D000");
-        assertThat(run("SELECT n FROM kept ORDER BY n")).containsExactly("1", "2");
     }
 
     @Test
@@ -470,44 +310,5 @@ class PostgresJdbcTest {
         String sql = "SELECT count(*) FROM system.queries WHERE state = 'running' AND sql NOT LIKE '%system.queries%'"
                 + " AND sql LIKE '" + pattern + "' ESCAPE '\\'";
         InProcessCluster.eventually(() -> cluster.sql(0, sql).at("/rows/0/0").asInt() == count);
-    }
-
-    private static Connection open(int node, String options) throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/tidewater?user=tidewater&%s"
-                .formatted(cluster.port(node) + 2, options));
-    }
-
-    private List<String> run(String sql) throws SQLException {
-        return run(connection, sql);
-    }
-
-    private static List<String> run(Connection connection, String sql) throws SQLException {
-        try (Statement statement = connection.createStatement()) {
-            return statement.execute(sql) ? rows(statement.getResultSet()) : List.of();
-        }
-    }
-
-    /** Each row's fields between bars: those named, or all. */
-    private static List<String> rows(ResultSet result, String... columns) throws SQLException {
-        List<String> rows = new ArrayList<>();
-        int count = columns.length > 0 ? columns.length : result.getMetaData().getColumnCount();
-        while (result.next()) {
-            List<String> fields = new ArrayList<>();
-            for (int index = 0; index < count; index++) {
-                fields.add(columns.length > 0 ? result.getString(columns[index]) : result.getString(index + 1));
-            }
-            rows.add(String.join("|", fields));
-        }
-        return rows;
-    }
-
-    private static PSQLException failure(ThrowingCallable call) {
-        PSQLException failure = catchThrowableOfType(PSQLException.class, call);
-        assertThat((Throwable) failure).isNotNull();
-        return failure;
-    }
-
-    private static String stateOf(ThrowingCallable call) {
-        return failure(call).getSQLState();
     }
 }
