@@ -130,7 +130,6 @@ class MirroredReadsTest {
                 .write()
                 .orElseThrow()
                 .token();
-        write.get();
         List<String> mirrored = List.of(
                 "SELECT min(x), max(r) FROM zeros WHERE k = %d",
                 "SELECT x, r FROM lows WHERE k = %d",
