@@ -26,7 +26,7 @@ changes at once.
 | | Outcome |
 |---|---|
 | Before | It had not ended when it was stopped at 130 s, and printed nothing |
-| After | It ended at 129 s, with 11,285 right answers of about 21,000 due, and none wrong. Acks took 25 s at the median |
+| After | It ended at 129 s, with 11,285 right answers of at most 21,000 due, and none wrong. Acks took 25 s at the median |
 
 **So the overload is bounded, and not cured.** That load is beyond those cores, and the writes fell behind with the reads: the log's threads had 0.15 of the two cores. Half of the trips were wasted, probably on
 lapsed leases, and their reads then cost the general path too. Refusing reads does not give the log its CPU while those that are admitted have as much right to it. Nothing here has yet been measured on a large cluster.

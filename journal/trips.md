@@ -11,7 +11,7 @@ about a sixth of the read's threads. The rest had no peak: choosing the cut, adm
 | Two round trips, at about 25 µs for each of six wake-ups, shared by ten waiting reads | 15 µs |
 | Binding, and making the answer | 15 µs |
 | Probing each node's index of hot rows | 15 µs |
-| Ten candidate pages of 4,096 rows, as counted below, at 3 µs to read one and 5 to find the key | 80 µs |
+| Ten candidate pages of 4,096 rows, as the nodes counted, at 3 µs to read one and 5 to find the key | 80 µs |
 
 That is about 125 µs. The last row grows with the files, and only a mirror or another layout removes it.
 
