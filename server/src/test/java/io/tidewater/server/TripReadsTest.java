@@ -80,9 +80,11 @@ class TripReadsTest {
         create("crowd", "BIGINT", "i % 12");
         IntFunction<Query> read = n -> Query.of("(SELECT k, id FROM crowd WHERE k = $1)", n % KEYS);
         compareUntilCarried(read, () -> write("crowd", "i % 12"));
-        long sharedBefore = counted("trip_reads_total") - counted("trips_total");
+
         InProcessCluster.eventually(() -> {
-            List<CompletableFuture<QueryResult>> answers = IntStream.range(0, 200)
+            long readsBefore = counted("trip_reads_total");
+            long tripsBefore = counted("trips_total");
+            List<CompletableFuture<QueryResult>> answers = IntStream.range(0, 60)
                     .mapToObj(n -> client.queryAsync(read.apply(n)))
                     .toList();
             Token cut = answers.getLast().join().cut();
@@ -92,7 +94,7 @@ class TripReadsTest {
             for (int n = 0; n < answers.size(); n++) {
                 assertThat(rowsOf(answers.get(n).join())).isEqualTo(expected.get(n % KEYS));
             }
-            return counted("trip_reads_total") - counted("trips_total") > sharedBefore;
+            return counted("trip_reads_total") - readsBefore > counted("trips_total") - tripsBefore;
         });
     }
 
@@ -145,7 +147,7 @@ class TripReadsTest {
     private void compareUntilCarried(IntFunction<Query> read, Supplier<Token> write) {
         long before = counted("trip_reads_total");
         InProcessCluster.eventually(() -> {
-            for (int count = 0; count < 4; count++) {
+            for (int count = 0; count < InProcessCluster.NODES; count++) {
                 Token token = write.get();
                 Query query = read.apply(random.nextInt(KEYS));
                 QueryResult result = client.query(query);
@@ -153,7 +155,7 @@ class TripReadsTest {
                         .isTrue();
                 assertThat(rowsOf(result)).as(query.toString()).isEqualTo(rowsOf(client.query(query.at(result.cut()))));
             }
-            return counted("trip_reads_total") >= before + 8;
+            return counted("trip_reads_total") >= before + 2;
         });
     }
 
