@@ -31,9 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class TripReadsTest {
     private static final int KEYS = 12;
-    private static final LocalDateTime START =
-            LocalDateTime.now(ZoneOffset.UTC).minusMinutes(4).withSecond(0).withNano(0);
 
+    private static LocalDateTime start;
     private static InProcessCluster cluster;
     private static TidewaterClient client;
 
@@ -42,6 +41,7 @@ class TripReadsTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
+        start = LocalDateTime.now(ZoneOffset.UTC).minusMinutes(4).withSecond(0).withNano(0);
         cluster = new InProcessCluster(directory, Map.of("seal.interval", "700ms", "view.save_interval", "1s"));
         client = cluster.client().build();
     }
@@ -58,15 +58,15 @@ class TripReadsTest {
         Supplier<Token> write = () -> write("kinds", "'it''s ' || (i % 12)");
         client.whenReached("durable", List.of(write.get())).join();
         List<IntFunction<Query>> reads = List.of(
-                n -> Query.of("(SELECT * FROM kinds WHERE k = $1 AND ts >= $2)", "it's " + n, START),
+                n -> Query.of("(SELECT * FROM kinds WHERE k = $1 AND ts >= $2)", "it's " + n, start),
                 n -> Query.of(
                         "(SELECT _position, wh FROM kinds WHERE k IN ('it''s %d', 'it''s 3', 'no'))".formatted(n)),
                 n -> Query.of("(SELECT ts, id FROM kinds WHERE k = $1 ORDER BY ts DESC, id LIMIT 2)", "it's " + n),
                 n -> Query.of("(SELECT count(*), sum(wh) FROM kinds WHERE k = $1)", "it's " + n),
                 n -> Query.of(
                         "(SELECT date_trunc('minute', ts), count(*), max(wh) FROM kinds WHERE ts >= $1 GROUP BY 1)",
-                        START.plusMinutes(n % 3)),
-                n -> Query.of("(SELECT * FROM kinds_v WHERE k = $1 AND minute >= $2)", "it's " + n, START),
+                        start.plusMinutes(n % 3)),
+                n -> Query.of("(SELECT * FROM kinds_v WHERE k = $1 AND minute >= $2)", "it's " + n, start),
                 _ -> Query.of("(SELECT minute, sum(n) FROM kinds_v GROUP BY 1)"),
                 n -> Query.of("(SELECT count(*), sum(wh) FROM kinds WHERE matches(note, $1))", "word" + n % 5),
                 n -> Query.of("(SELECT id FROM kinds WHERE matches(note, 'word%d') AND wh > 5)".formatted(n % 5)),
@@ -111,8 +111,8 @@ class TripReadsTest {
         InProcessCluster.eventually(() ->
                 rowsOf(client.query("SELECT id FROM changing WHERE id < 0")).isEmpty());
         compareUntilCarried(read, write);
-        compareUntilCarried(_ -> Query.of("(SELECT count(*) FROM changing WHERE ts >= $1)", START), write);
-        compareUntilCarried(n -> Query.of("(SELECT n FROM changing_v WHERE k = $1 AND minute >= $2)", n, START), write);
+        compareUntilCarried(_ -> Query.of("(SELECT count(*) FROM changing WHERE ts >= $1)", start), write);
+        compareUntilCarried(n -> Query.of("(SELECT n FROM changing_v WHERE k = $1 AND minute >= $2)", n, start), write);
 
         client.query("ALTER TABLE changing RENAME TO moved");
         assertThatThrownBy(() -> client.query(read.apply(1))).hasMessageContaining("no table");
@@ -129,7 +129,7 @@ class TripReadsTest {
         client.query("CREATE SEARCH INDEX %s_notes ON %<s (note)".formatted(table));
         client.query(
                 "INSERT INTO %s SELECT -1 - i, %s, $1::TIMESTAMP, i, 'word1' FROM range(50) r(i)".formatted(table, key),
-                START.minusDays(3));
+                start.minusDays(3));
     }
 
     private Token write(String table, String key) {
@@ -137,7 +137,7 @@ class TripReadsTest {
         return client.query("""
                         INSERT INTO %s (id, k, ts, wh, note)
                         SELECT i, %s, $1::TIMESTAMP + to_seconds(i * 7 %% 180), nullif(i %% 11, 4), 'a word' || (i %% 5)
-                        FROM range(%d, %d) r(i)""".formatted(table, key, written - 40, written), START)
+                        FROM range(%d, %d) r(i)""".formatted(table, key, written - 40, written), start)
                 .write()
                 .orElseThrow()
                 .token();
