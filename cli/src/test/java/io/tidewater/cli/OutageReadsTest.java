@@ -1,11 +1,15 @@
 package io.tidewater.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.ApiException;
-import io.tidewater.client.Row;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Rendezvous;
 import io.tidewater.core.Token;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -15,6 +19,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 @ExtendWith(NodeLogs.class)
 class OutageReadsTest {
+    private static final List<String> NODES = List.of("n1", "n2", "n3");
     private static final String RECENT = "TIMESTAMP '2026-01-01 12:00:00'";
     private static final String ALL_ROWS = "SELECT sum(length(filler))::BIGINT FROM t";
 
@@ -90,18 +97,23 @@ class OutageReadsTest {
         }
         client.whenReached("view:v", recent).join();
         client.whenReached("index:i", recent).join();
-        Row file = awaitOneFile();
-        String writer = (String) file.values().getFirst();
-        long sizeBytes = file.getLong(1);
-        List<String> others = new ArrayList<>(cluster.processes().plan().nodeIds());
-        others.remove(writer);
-        awaitWholeCopy(copiesOn(List.of(writer), sizeBytes).getFirst(), others);
+        JsonNode file = awaitLastFile();
+        String writer = file.get(0).asText();
+        String path = file.get(1).asText();
+        String key = path.substring(path.indexOf("tables/"));
+        List<String> others =
+                NODES.stream().filter(node -> !node.equals(writer)).toList();
+        awaitWholeCopy(key, writer, Rendezvous.first(others, key).orElseThrow());
 
         cluster.setStoreFaults("{\"down\": true}");
         insert(RECENT, 10);
         cluster.processes().kill(List.of(writer));
 
-        return copiesOn(others, sizeBytes);
+        List<Path> copies = new ArrayList<>();
+        for (String node : others) {
+            copies.addAll(copiesOn(node, key));
+        }
+        return copies;
     }
 
     private Token insert(String time, int fillerBytes) {
@@ -113,37 +125,39 @@ class OutageReadsTest {
         client.whenReached("durable", List.of(token)).join();
     }
 
-    /** Returns the node that merged it, and its size. */
-    private Row awaitOneFile() throws InterruptedException {
-        while (first("SELECT count(*) FROM system.files") > 1) {
-            Thread.sleep(100);
+    /** Returns its writer and path, once every node knows it. A lone file is rewritten until it has its day. */
+    private JsonNode awaitLastFile() throws IOException, InterruptedException {
+        ObjectNode request = Api.object().put("sql", "SELECT writer, path, day FROM system.files");
+        JsonNode files = null;
+        for (String node : NODES) {
+            do {
+                Thread.sleep(100);
+                files = cluster.api(node).post("/v1/sql", request).get("rows");
+            } while (files.size() != 1 || files.at("/0/2").isNull());
         }
-        return client.query("SELECT writer, size_bytes FROM system.files")
-                .toList()
-                .getFirst();
+        return files.get(0);
     }
 
     /** After that, no copy is under way that could arrive later. */
-    private void awaitWholeCopy(Path original, List<String> nodes) throws IOException, InterruptedException {
+    private void awaitWholeCopy(String key, String writer, String twin) throws IOException, InterruptedException {
         while (true) {
-            for (Path copy : copiesOn(nodes, Files.size(original))) {
-                if (Files.mismatch(original, copy) < 0) {
-                    return;
+            for (Path original : copiesOn(writer, key)) {
+                for (Path copy : copiesOn(twin, key)) {
+                    if (Files.mismatch(original, copy) < 0) {
+                        return;
+                    }
                 }
             }
             Thread.sleep(100);
         }
     }
 
-    private List<Path> copiesOn(List<String> nodes, long sizeBytes) throws IOException {
-        List<Path> copies = new ArrayList<>();
-        for (String node : nodes) {
-            Path cache = cluster.processes().stateOf(node).resolve("cache/v1");
-            try (DirectoryStream<Path> found = Files.newDirectoryStream(cache, "*_" + sizeBytes + "_*.data")) {
-                found.forEach(copies::add);
-            }
+    private List<Path> copiesOn(String node, String key) throws IOException {
+        UUID name = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+        Path cache = cluster.processes().stateOf(node).resolve("cache/v1");
+        try (DirectoryStream<Path> found = Files.newDirectoryStream(cache, name + "_*.data")) {
+            return StreamSupport.stream(found.spliterator(), false).toList();
         }
-        return copies;
     }
 
     private long first(String sql) {
