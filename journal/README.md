@@ -26,6 +26,7 @@ code as it was then. [The manual](../README.md#manual) describes it now, and [Pe
 | Entry | About |
 |---|---|
 | [fair-shares](fair-shares.md) | Sharing a full backlog among producers |
+| [burst-tails](burst-tails.md) | Tracing the burst's stalls to the disk, the write window and the collector, and what is still open |
 | [fair-cpu](fair-cpu.md) | Sharing the machines themselves under overload |
 | [backlog-beyond-memory](backlog-beyond-memory.md) | Reading and indexing a backlog that is larger than memory |
 | [outages-on-separate-machines](outages-on-separate-machines.md) | What long store outages showed that the small ones did not |

@@ -40,7 +40,7 @@ I guessed that the new window for catch-ups also throttled a follower that was m
 
 It showed no gain, and was removed. In all six runs the ack's median rises with the disk's time, so the shared disk probably explains the medians.
 It does not explain the tails. With the disk at its quickest the p99 is still 216, where 0.2.0 had 43 and 57 in its good runs, and the new code is
-as slow when it runs first. Every run had a stall of over a second. The next step is to trace one such stall, and to bisect on it.
+as slow when it runs first. Every run had a stall of over a second. [Tracing them](burst-tails.md) led to the disk after all.
 
 ## `large` and `small` are unchanged
 
