@@ -31,7 +31,7 @@ final class ControlSettings {
                     + " this, for a node that keeps failing.");
     static final Setting<Integer> LOG_NODES = Setting.count(
             "cluster.log_nodes",
-            96,
+            144,
             "How many nodes of a larger cluster hold partitions at first. The others serve queries, and are taken in when"
                     + " these are short of CPU or disk. Only voters read it.");
 

@@ -108,7 +108,12 @@ public final class Progress {
 
     /** Lets the load go on without faults until the history has all of these. */
     public void awaitSeen(List<String> labels) {
-        labels.forEach(label -> await(RECOVERY_MILLIS, () -> unless(history.has(label), label)));
+        labels.forEach(label -> await(RECOVERY_MILLIS, () -> {
+            if (label.equals(Event.Counted.MIRRORED) && !history.has(label)) {
+                workload.repeatALookup();
+            }
+            return unless(history.has(label), label);
+        }));
     }
 
     /** Ends the writing, and then reads everything in every way on every node. */

@@ -7,6 +7,7 @@ import io.tidewater.check.history.Event.Source;
 import io.tidewater.check.history.History;
 import io.tidewater.check.history.KeyType;
 import io.tidewater.check.history.Level;
+import io.tidewater.check.history.Selection.Shape;
 import io.tidewater.check.testbed.Pause;
 import io.tidewater.check.testbed.Testbed;
 import java.io.IOException;
@@ -45,6 +46,7 @@ public final class Workload {
     private final SplittableRandom random;
     private final Iceberg iceberg;
     private final Reader probe;
+    private final Finder repeater;
     private final CountDownLatch stopWriting = new CountDownLatch(1);
     private final List<Thread> producers = new ArrayList<>();
     private final List<Thread> observers = new ArrayList<>();
@@ -56,6 +58,7 @@ public final class Workload {
         this.iceberg = new Iceberg(testbed, http, history);
         this.random = random;
         this.probe = new Reader(session, random.split());
+        this.repeater = new Finder(session, new SplittableRandom(0));
     }
 
     /** Half of the rate is shared evenly, and half by Zipf's law. */
@@ -142,6 +145,11 @@ public final class Workload {
     /** Makes one recorded read of every partition. It is for one thread only. */
     public boolean canRead(String node, Source source) {
         return probe.canRead(node, source);
+    }
+
+    /** On a slow machine the finders ask for no shape often enough to start a mirror. This does. It is for one thread only. */
+    public void repeatALookup() {
+        IntStream.range(0, CROWD).forEach(_ -> repeater.rush(session.nodes.getFirst(), Shape.GROUP));
     }
 
     /** Lets each producer settle what it has sent, and send no more. */
