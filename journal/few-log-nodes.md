@@ -48,6 +48,8 @@ Three segments for each batch are the write, its answer, and the client's bare a
 Fewer nodes alone would have saved little. Lingering began at 2,000 writes a second, so 700 would each still have had a round. In a cluster of more than 24 nodes, 32 producers on a node now
 make it linger 8 ms. Three nodes are unchanged, since there those milliseconds are most of a write-to-answer.
 
+The default was 96 at first. A cold cluster of 300 [did not recover from the burst](runs-large-clusters.md#with-hubs-copies-and-few-log-nodes) with that, and did with 144, on the same machines. So it is 144, although that costs more CPU. The figures here are for 96.
+
 ## One place decides
 
 The other parts choose owners, relays and mergers by members' roles. So the controller's link shows them only the roles in use, and none of them had to change.

@@ -1,7 +1,42 @@
 # Runs: large clusters, at release 0.3.0
 
-These are single runs with default settings, in three zones, on [virtual machines](runs-separate-machines.md#the-machines) of two cores and 8 GiB. In each large
+These are single runs with default settings unless one is named, in three zones, on [virtual machines](runs-separate-machines.md#the-machines) of two cores and 8 GiB. In each large
 cluster, two or three machines had three quarters of a core or more taken by their host. [Small machines](small-machines.md) says where the CPU goes, and what was changed.
+
+The first section is the latest. The others are from before [hubs](hubs.md), [copies](mirrors-under-overload.md) and [few log nodes](few-log-nodes.md), and show what those were for.
+
+## With hubs, copies and few log nodes
+
+Six generators ran `deploy/run-client CONFIG bench halyard-burst --seed S --shard I/6` against 300 nodes that had just started, with stand-in stores at 50 ms. No answer was wrong in any run.
+
+| Run | Cold | Warm | Faults |
+|---|---|---|---|
+| `0daa49bc`, 96 log nodes | Never recovered | 75 cores; write to answer about 150 ms at p99 | A restarted node stayed saturated. From the next pause on, [reads failed to the end](mirrors-under-overload.md#reads-that-miss) |
+| 27 nodes of the same shape and load for each, after the changes for that | Recovered in 10 s | | All five faults below, and no read or write failed |
+| `74d36c36`, 96 log nodes, `--warmup 50 --seconds 300` | **Reads failed until the warm-up's pause**, and were slow for 20 s more | Below | Below |
+| The same machines, started afresh with 144 log nodes, for 80 s | Reads took up to 26 s, and were back under 0.7 s after 55 s. The one generator that I read had no failure | 105 cores and falling, of which much was still the compiler | Not run |
+
+The small rehearsal misled me about the cold start. It gave each log node the rows and reads that it has among 300, but not the 132 mirrors, 64 scans and ten times the connections.
+
+For the third run, the warm figures are from its 60th to 145th second. Each generator prints a p99 for every 5 s. These are the range of the six generators' medians of those, and the worst of all.
+
+| | Median p99, ms | Worst | Limit |
+|---|---|---|---|
+| Acknowledgment | 27 to 34 | 57 | |
+| Write to answer | **98 to 119** | **888** | 100 |
+| View | 120 to 133 | 206 | 1,000 |
+| Raw aggregate | 165 to 215 | 591 | 1,000 |
+| Search | 124 to 181 | 371 | 2,000 |
+| Lag of views | 360 to 400 | **12,300** | 2,000 |
+
+The nodes used 78 cores, against a target of 40. The view's lag rose for 20 s and fell again, with no fault at work, while query nodes scanned more than usual. It was not traced. A mirror's round took 25 ms at the median and
+about 55 at p99, and its thread 6% of a core on a leader, where [extracting for each owner](hubs.md#extracting-once) had taken 12.
+
+The faults followed in the same run, 25 s apart: `kill -9` of a log node, the same for the controller's leader, a pause of 6 s for the first one's neighbour, and `kill -9` of a zone, which was started again 40 s later.
+[The manual](../docs/large-clusters.md#what-to-expect) has the stalls. Up to the zone's return no read failed on the generator that I followed. Over the whole run, 16 of about 60,000 did, and no write. When the zone returned, its 100 cold nodes took back their shares as
+followers, hubs and owners within ten seconds, and the run ended 20 s later, before that had settled. Only leaderships [go back by steps](leaders-follow-cpu.md). The other duties should too.
+
+Because of the cold start and the faults, the run as a whole missed the limits for every read but the totals. Five clean minutes, `halyard` itself and 1,000 nodes were not run.
 
 ## 300 nodes
 
