@@ -103,8 +103,28 @@ The newer commit also has cheaper lookups, so the gain in CPU is not all from th
 | Seconds that the machine waited for its host's CPU | 7; 7; 15 | 16; 33; 4 |
 
 The disk takes twice as long for a write under the new code, in every pair, and also in the run with the calmest host. So something that we do to it has changed, and we were wrong
-to blame the host alone. The bytes are nearly the same, and we found no change in the way in which the log or the stand-in store writes a file. None of these has been tried:
+to blame the host alone. The bytes are nearly the same, and we found no change in the way in which the log or the stand-in store writes a file.
 
-- Bisect on the disk's time for a write, which separates the two in a single run.
-- Keep no rows for views. The log's ring is still larger, and a file that it adds costs [twice as much to sync](write-path.md#the-floor) the first time.
+## Neither the kept log nor the second copies
+
+A later sitting switched off the two things that are new on the disk, in `halyard-burst --warmup 15 --seconds 45` without real-time priority, at `a9befaeb`. Three earlier runs, one of them 0.2.0's, did not
+end in time while the host was short of CPU, and gave nothing. These are the other seven, in order.
+
+| | Longest stall, ms | Write-to-answer p99 | The disk's time for a write, ms | In its worst quarter of a second |
+|---|---|---|---|---|
+| No second copies | **1,493** | 1,115 | 0.29 | 4.4 |
+| Neither | 108 | 49 | 0.26 | 0.9 |
+| Release 0.2.0 | **820** | 312 | 0.51 | 18.4 |
+| Neither | 133 | 56 | 0.40 | 2.6 |
+| No second copies | 94 | 49 | 0.33 | 1.5 |
+| No log kept for views | 101 | 47 | 0.33 | 2.2 |
+| **Unchanged** | 67 | 44 | 0.29 | 1.1 |
+
+The unchanged code was the best of them, and 0.2.0 stalled too. So in a minute's run neither suspect shows, and the new code's disk is not slower. That does not explain the three long pairs above, and what
+builds up only after a minute remains open. The disk's counters cover 40 s that end before the run does, so they may have missed a stall.
+
+All variants had 3.3 to 4.9 GB of dirty pages at their peak, about what the three file caches hold, and those are never synced. The kernel writes such pages out in bursts. That is the next suspect, for both releases. Not tried:
+
+- Have the cache start writing each file out as it is made, or keep files that a merge will soon replace out of it.
+- Bisect on the disk's time for a write, in runs of three minutes.
 - Count the requests by size and writer. In stalls up to 30 of the store's threads were syncing at once, and a merge uploads all its days together.
