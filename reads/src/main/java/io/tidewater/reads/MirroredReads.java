@@ -64,11 +64,7 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
-        if (!request.at().isEmpty()
-                || !request.since().isEmpty()
-                || request.follow() != null
-                || request.staleOk()
-                || !isShortSelect(request.sql())) {
+        if (!request.readsFreshly() || !isShortSelect(request.sql())) {
             return DECLINED;
         }
         Shape shape = shapes.find(request.sql());

@@ -58,6 +58,11 @@ public record QueryRequest(
         return new QueryRequest(sql, params, after, at, staleOk, level, (int) Math.max(0, leftMillis), since, follow);
     }
 
+    /** Whether it reads all rows up to a fresh cut, and asks for nothing else of its cut but its tokens. */
+    public boolean readsFreshly() {
+        return at.isEmpty() && since.isEmpty() && follow == null && !staleOk;
+    }
+
     public QueryRequest mapParams(UnaryOperator<@Nullable Object> change) {
         List<@Nullable Object> changed = new ArrayList<>(params);
         changed.replaceAll(change);

@@ -59,11 +59,7 @@ public final class TripReads implements ShortReads {
 
     @Override
     public CompletableFuture<Optional<QueryPage>> answer(QueryRequest request, Access access) {
-        if (!request.at().isEmpty()
-                || !request.since().isEmpty()
-                || request.follow() != null
-                || request.staleOk()
-                || request.timeoutMillis() < Trips.LEAST_MILLIS) {
+        if (!request.readsFreshly() || request.timeoutMillis() < Trips.LEAST_MILLIS) {
             return DECLINED;
         }
         ReadyPlan ready = plans.find(request.sql());
