@@ -35,3 +35,12 @@ CPU still went to the compilers. On few cores the observers now rest longer, `Ch
 
 Most slow tests wait for leases and timeouts, so test classes run in one process for every ten cores. On a busy machine of 32 cores, the server's tests went from
 6.5 minutes in CI to 4.0, and the command's from 6.2 to 4.0.
+
+## The node that answered after it had stopped
+
+`WrongStoreTest` hung again after the change to the voter's gate, so that was not its cause. This time the nodes' health was printed: the third could reach the leader, and had heard nothing from it, neither a
+heartbeat nor a log entry. Both travel on one lane, whose thread a node starts when it is first needed.
+
+A node that is refused by its store never needs that lane itself. If the leader first called just as the node was closing, the lane's thread began after the others had been stopped, and nobody stopped it. It kept the
+connection, and said for ever that the node had stopped, so the leader never dialled the node's next run. Only nodes that share a process can do that. It was found by reading, and 20 more repeats did not show it.
+A closed network now starts no lane.

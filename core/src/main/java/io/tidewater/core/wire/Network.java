@@ -26,8 +26,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,7 +60,7 @@ public final class Network implements AutoCloseable {
     private final boolean epoll = Epoll.isAvailable();
     private final EventLoopGroup loops;
     private final @Nullable SslContext tls;
-    private final Map<String, Network> ownThreads = new ConcurrentHashMap<>();
+    private final Map<String, Network> ownThreads = new HashMap<>();
 
     public Network(String name, int threads) {
         this(name, threads, null);
@@ -107,11 +108,16 @@ public final class Network implements AutoCloseable {
         return loops;
     }
 
-    /** The network that carries a lane between nodes: this one, unless the lane has a thread of its own. */
+    /**
+     * The network that carries a lane between nodes: this one, unless the lane has a thread of its own. Once this is closed it starts
+     * none, since nobody would stop it, and it would keep a caller's connection to a node that has gone.
+     */
     public Network forLane(Method.Lane lane) {
-        return lane.ownThread == null
-                ? this
-                : ownThreads.computeIfAbsent(lane.ownThread, name -> new Network(name, 1, tls));
+        synchronized (ownThreads) {
+            return lane.ownThread == null || loops.isShuttingDown()
+                    ? this
+                    : ownThreads.computeIfAbsent(lane.ownThread, name -> new Network(name, 1, tls));
+        }
     }
 
     /** Listens, and gives each new connection to {@code setUp}. */
@@ -170,6 +176,10 @@ public final class Network implements AutoCloseable {
     @Override
     public void close() {
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2_000);
-        ownThreads.values().forEach(Network::close);
+        List<Network> lanes;
+        synchronized (ownThreads) {
+            lanes = List.copyOf(ownThreads.values());
+        }
+        lanes.forEach(Network::close);
     }
 }
