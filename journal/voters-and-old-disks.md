@@ -35,4 +35,4 @@ voters the other options wait too. With five, rejoining under a new ID would not
   before it asks for votes, so on a slow disk the round saw the term first and the vote was refused, in every election. We looked for it because
   `WrongStoreTest` had once waited 120 s in silence for an emptied voter, and 250 repeats had shown nothing. Keeping a second voter behind showed nothing
   either, until each fsync was delayed by up to 150 ms: three elections then took 4, 10 and 5 terms. With the floor set by the first round alone, each took one.
-  The original failure left too little in its log to prove that this was its cause.
+  That test had [another cause](tests-that-fail-by-chance.md#the-node-that-answered-after-it-had-stopped).
