@@ -31,9 +31,17 @@ All had four cores of a shared machine. All but `CheckTest` had `--finders 8`, a
 | `6e35a02`, the second of two `CheckTest`s | 3, `BIGINT` | 1 | 94 | 12,126 | 1,011, 44% | 239 | **1** |
 
 The violation was of `PlannedChangesFailNothing`, and had nothing to do with mirrors. A planned stop of the controller's leader left no leader for 2.3 s. A write of other rows under a used sequence
-makes its node ask the controller for a later schema before it blames the client. It gave that 1 s of its 3 s, and answered `UNAVAILABLE`. It now waits up to 10 s. A leader that leaves still hands the lead to nobody.
+makes its node ask the controller for a later schema before it blames the client. It gave that 1 s of its 3 s, and answered `UNAVAILABLE`. It now waits up to 10 s. At that time a leader that left handed the lead to nobody.
 
-The runs in [the manual](../docs/guarantees.md#results) had these options, and `--set hot.max_bytes=256MiB --set cache.max_bytes=256MiB`:
+Three longer runs followed, on 5 or 7 cores:
+
+| Commit | Nodes, key | Seed | Seconds | Faults | Calls | Lookups, and by mirrors | Violations |
+|---|---|---|---|---|---|---|---|
+| `e37cf32` | 5, `BIGINT` | 493913 | 1,905 | 71 | 782,989 | 209,597, 85% | 0 |
+| `e37cf32` | 10, `TEXT` | 581963 | 730 | 24 | 147,930 | 92,514, 92% | 0 |
+| `99b7545` | 10, `BIGINT` | 380214 | 1,053 | 35 | 243,045 | 153,506, 92% | **1** |
+
+They had these options, and `--set hot.max_bytes=256MiB --set cache.max_bytes=256MiB`:
 
 ```sh
 bin/tidewater check --nodes 5 --seconds 1800 --rate 60 --finders 6 --set node.memory=1024MiB
@@ -53,6 +61,60 @@ The rule cannot tell a starved node from a bad handover, and we left it as it is
   column could then be cut to 32 bits. This comes from reading: the checker's altered columns are not looked up, and we did not reproduce it. Followers now decline while any peer has known a newer state than they have.
 - We read the code that serves a mirror's questions and passed it. Minutes later a benchmark on 300 nodes found a data race in it, on the relayed path, which needs more than 64 nodes.
 
-## Our own mistake
+## Hubs, copies, trips and the ring
+
+Later, copies replaced branches, pulls went through hubs, and short reads without a mirror took trips. From reading, the checker reached little of that:
+
+| Path | Why not | Now | Shown in the last runs by |
+|---|---|---|---|
+| A lookup or view read by a trip | Mirrors took nine in ten, and no trip was counted | One in five is in parentheses, which mirrors decline | 51,103 and 76,080 reads by trips, of all shapes together |
+| A search, or a rollup that builds on its last answer | No short read had those shapes | `MATCHES` and `SECONDS` | No counter of their own |
+| Hubs | They need more than 24 nodes | `query.direct_nodes=1` | 1,277,278 questions passed on, and 134,770 sent round a hub |
+| Shared extracts, and copies | Shards need 18 nodes | 18 nodes | 930,843 answers, and 665 copies |
+| Nodes for logs alone or queries alone | They need twice the ring | `cluster.log_nodes=9` | `system.nodes`, polled every 15 s |
+| A durable fence across a restore | A producer's first call after a restore fenced it again | It first sends the last batch whose fence was called `durable` | The history |
+
+The roles were split in 95 of the last run's 97 answered polls. In two earlier runs the split ended after some minutes, which fits the ring growing on a busy machine.
+After restores, the last runs' old batches got `FENCED` 842 and 48 times, and none was taken. The controller was handed over only once in them, so a run of planned stops covers that.
+
+**A dropped table was erased early, and that is not fixed.** In the last run of five nodes, a `DROP TABLE` overlapped clock jumps, one of them by -90 days. Four seconds after it returned, the audit log says that the table
+was erased "since its time is up". `UNDROP` then succeeded, with an older dropped table of the same name, and reads had that one's values. Older drops were not erased, so we infer that this one
+was stamped by a single clock that was behind. Retention goes by a majority of clocks, and this should too. We saw five of the 27 reports, all of this table, and take the rest for the same event.
+
+**Removed rows came back once, and that is not fixed.** In the last run of 18 nodes, at 1,020.7 s, n1 read a view without two rows that were past their retention. A read that began 74 ms later on n14 had them,
+and later reads did not. n14 could open no connection to other nodes just then. From the code: leaders prove a cut's positions, but its retention floors are those of the newest catalog version that the
+asking node knows. So a node that has missed the commit shows the rows until it hears. The history lacks that read's cut, so this is inferred. A fix would have to put a floor on a quorum before any read uses it,
+as is done for the durable mark. We left both rules as they are, so other runs can break them too.
+
+| Commit | Nodes, key | Seed | Seconds | Faults | Calls | Lookups, and by mirrors and trips | Violations |
+|---|---|---|---|---|---|---|---|
+| `eac8113`, stopped early | 18, `TEXT` | 532932 | 376 | 15 | 168,463 | 93,016, 60%, 19% | 0 |
+| `eac8113`, stopped early | 5, `TEXT` | 476556 | 675 | 9 | 172,753 | 26,896, 52%, 28% | **1** |
+| `8ac41b1`, stopped early | 18, `BIGINT` | 770373 | 978 | 21 | 142,494 | 62,452, 61%, 6% | 0 |
+| `26592a2`, `--tight` | 5, `TEXT` | 401718 | 1,308 | 44 | 444,583 | 78,277, 54%, 26% | 0 |
+| `74d36c3`, three restores | 18, `BIGINT` | 316175 | 931 | 30 | 288,106 | 130,286, 51%, 20% | 0 |
+| `74d36c3`, only `restart`, with 7 handovers | 4, `TEXT` | 74830 | 355 | 16 | 75,859 | 24,611, 54%, 26% | 0 |
+| `a9befae` | 5, `BIGINT` | 913375 | 1,852 | 76 | 823,817 | 185,109, 53%, 27% | 27 |
+| `a9befae` | 18, `TEXT` | 442038 | 1,721 | 98 | 663,085 | 335,725, 51%, 22% | 1 |
+
+The early violation was of `MakesProgress`: after a `kill-all`, n2 answered too slowly until the 90 s were over. We had just started 18 more nodes on half of its cores, at a load of 270.
+All five nodes logged starved carriers from that minute on, and n2's dump had no blocked thread. So we blame starvation, which is not proved.
+
+The last two are in [the manual](../docs/guarantees.md#results). They also had `--set hot.max_bytes=128MiB --set cache.max_bytes=256MiB`:
+
+```sh
+bin/tidewater check --nodes 5 --seconds 1800 --rate 60 --finders 6 --set node.memory=1024MiB
+JAVA_TOOL_OPTIONS='-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=8' bin/tidewater check --nodes 18 --partitions 18 --seconds 1629 \
+  --rate 20 --producers 30 --finders 8 --set node.memory=640MiB --set query.direct_nodes=1 --set cluster.log_nodes=9 \
+  --faults stutter,kill,pause,cut,one-way-cut,minority-cut,restart,old-disk,empty-disk,drain,replace,kill-engine,store,lose-all-disks
+```
+
+**Reading found what no run did.** A mirror keeps its latest entries for those who copy it. It left out what came while nobody was copying, but kept the older ones until its next tick.
+A copier that had been paused for 4 s could then get an old entry in place of the newest, and stay wrong for good. It needs a second copier to end in that tenth of a second. `ChangesTest` now pauses and overlaps copies at random.
+
+## Our own mistakes
 
 One run's ten nodes refused to start, since we had chosen a collector that leaves less of the heap than the memory plan needs.
+
+The two new shapes and the parentheses left mirrors 60% of the lookups that they had. On few busy cores that was too few to start one, and `CheckTest` failed twice while it waited for a mirror's answer.
+The checker now repeats one lookup during that wait.
