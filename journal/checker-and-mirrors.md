@@ -78,8 +78,8 @@ The roles were split in 95 of the last run's 97 answered polls. In two earlier r
 After restores, the last runs' old batches got `FENCED` 842 and 48 times, and none was taken. The controller was handed over only once in them, so a run of planned stops covers that.
 
 **A dropped table was erased early, and that is not fixed.** In the last run of five nodes, a `DROP TABLE` overlapped clock jumps, one of them by -90 days. Four seconds after it returned, the audit log says that the table
-was erased "since its time is up". `UNDROP` then succeeded, with an older dropped table of the same name, and reads had that one's values. Older drops were not erased, so we infer that this one
-was stamped by a single clock that was behind. Retention goes by a majority of clocks, and this should too. We saw five of the 27 reports, all of this table, and take the rest for the same event.
+was erased "since its time is up". `UNDROP` then succeeded, with an older dropped table of the same name, and reads had that one's values. The node that took the `DROP` logged it with a clock
+that was 90 days behind, and `Janitor` compares the drop's end with its own wall clock. Retention goes by a majority of clocks, and this should too. We saw five of the 27 reports, all of this table, and take the rest for the same event.
 
 **Removed rows came back once, and that is not fixed.** In the last run of 18 nodes, at 1,020.7 s, n1 read a view without two rows that were past their retention. A read that began 74 ms later on n14 had them,
 and later reads did not. n14 could open no connection to other nodes just then. From the code: leaders prove a cut's positions, but its retention floors are those of the newest catalog version that the
