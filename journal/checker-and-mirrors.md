@@ -77,14 +77,14 @@ Later, copies replaced branches, pulls went through hubs, and short reads withou
 The roles were split in 95 of the last run's 97 answered polls. In two earlier runs the split ended after some minutes, which fits the ring growing on a busy machine.
 After restores, the last runs' old batches got `FENCED` 842 and 48 times, and none was taken. The controller was handed over only once in them, so a run of planned stops covers that.
 
-**A dropped table was erased early, and that is not fixed.** In the last run of five nodes, a `DROP TABLE` overlapped clock jumps, one of them by -90 days. Four seconds after it returned, the audit log says that the table
+**A dropped table was erased early.** In the last run of five nodes, a `DROP TABLE` overlapped clock jumps, one of them by -90 days. Four seconds after it returned, the audit log says that the table
 was erased "since its time is up". `UNDROP` then succeeded, with an older dropped table of the same name, and reads had that one's values. The node that took the `DROP` logged it with a clock
-that was 90 days behind, and `Janitor` compares the drop's end with its own wall clock. Retention goes by a majority of clocks, and this should too. We saw five of the 27 reports, all of this table, and take the rest for the same event.
+that was 90 days behind, and wrote the drop's end by that clock alone. `Janitor` asks a majority, which rightly said that this end had passed. The drop now takes the middle of the clocks that answer, and comes after earlier drops of its name. The long run was not repeated after that. We saw five of the 27 reports, all of this table, and take the rest for the same event.
 
 **Removed rows came back once, and that is not fixed.** In the last run of 18 nodes, at 1,020.7 s, n1 read a view without two rows that were past their retention. A read that began 74 ms later on n14 had them,
 and later reads did not. n14 could open no connection to other nodes just then. From the code: leaders prove a cut's positions, but its retention floors are those of the newest catalog version that the
 asking node knows. So a node that has missed the commit shows the rows until it hears. The history lacks that read's cut, so this is inferred. A fix would have to put a floor on a quorum before any read uses it,
-as is done for the durable mark. We left both rules as they are, so other runs can break them too.
+as is done for the durable mark. We left the rule as it is, so other runs can break it too.
 
 | Commit | Nodes, key | Seed | Seconds | Faults | Calls | Lookups, and by mirrors and trips | Violations |
 |---|---|---|---|---|---|---|---|

@@ -11,6 +11,7 @@ import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.task.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Catalog} that the rest of the node sees. */
@@ -18,11 +19,18 @@ final class LakeCatalog implements Catalog {
     private final NodeCatalog versions;
     private final TableRoles roles;
     private final Threads threads;
+    private final LongSupplier clock;
 
-    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads) {
+    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads, LongSupplier clock) {
+        this.clock = clock;
         this.versions = versions;
         this.roles = roles;
         this.threads = threads;
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.getAsLong();
     }
 
     @Override

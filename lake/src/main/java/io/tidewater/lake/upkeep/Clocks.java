@@ -11,8 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
-/** Reads the wall clocks of several nodes, so that no single one can make rows expire. */
+/** Reads the wall clocks of several nodes, so that no single one can make rows or a dropped table expire. */
 public final class Clocks {
     private static final int MAX_ASKED = 5;
     private static final long TIMEOUT_MILLIS = 2_000;
@@ -30,15 +31,8 @@ public final class Clocks {
 
     /** A time that a majority of the members have reached, or of five of them. It blocks. */
     static long agreedMillis(Peers peers, Cluster cluster) {
-        List<CompletableFuture<Optional<Long>>> asked = cluster.state().members().values().stream()
-                .filter(member -> member.state() != Member.State.GONE)
-                .sorted(Comparator.comparing(Member::state).thenComparing(Member::id))
-                .limit(MAX_ASKED)
-                .map(member -> peers.call(member.id(), READ, Empty.VALUE, TIMEOUT_MILLIS)
-                        .handle((reading, _) -> Optional.ofNullable(reading).map(Reading::millis)))
-                .toList();
-        List<Long> answers =
-                asked.stream().flatMap(answer -> answer.join().stream()).toList();
+        List<Member> asked = chosen(cluster).toList();
+        List<Long> answers = read(peers, asked);
         if (answers.size() <= asked.size() / 2) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE,
@@ -46,5 +40,33 @@ public final class Clocks {
                             .formatted(answers.size(), asked.size()));
         }
         return Retention.agreedMillis(answers, asked.size());
+    }
+
+    /** See {@link io.tidewater.spi.lake.Catalog#nowMillis}. */
+    public static long nowMillis(Peers peers, Cluster cluster) {
+        List<Long> answers = read(
+                peers,
+                chosen(cluster).filter(member -> member.state().isRunning()).toList());
+        return answers.isEmpty() ? System.currentTimeMillis() : middle(answers);
+    }
+
+    /** Of two in the middle, the later. */
+    static long middle(List<Long> readings) {
+        return readings.stream().sorted().toList().get(readings.size() / 2);
+    }
+
+    private static Stream<Member> chosen(Cluster cluster) {
+        return cluster.state().members().values().stream()
+                .filter(member -> member.state() != Member.State.GONE)
+                .sorted(Comparator.comparing(Member::state).thenComparing(Member::id))
+                .limit(MAX_ASKED);
+    }
+
+    private static List<Long> read(Peers peers, List<Member> members) {
+        List<CompletableFuture<Optional<Long>>> asked = members.stream()
+                .map(member -> peers.call(member.id(), READ, Empty.VALUE, TIMEOUT_MILLIS)
+                        .handle((reading, _) -> Optional.ofNullable(reading).map(Reading::millis)))
+                .toList();
+        return asked.stream().flatMap(answer -> answer.join().stream()).toList();
     }
 }

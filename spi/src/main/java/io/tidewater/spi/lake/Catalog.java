@@ -43,6 +43,11 @@ public interface Catalog {
         return floors.state() == Future.State.SUCCESS ? floors.resultNow() : null;
     }
 
+    /** The time from which to count how long something is kept. No one node's clock can set it back, if another answers. It blocks. */
+    default long nowMillis() {
+        return System.currentTimeMillis();
+    }
+
     /** Hears a table's ID when this node learns a newer version. It must not block. */
     void onVersion(LongConsumer listener);
 

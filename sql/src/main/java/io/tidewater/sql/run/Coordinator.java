@@ -79,7 +79,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
                 .toList());
         selects = new Selects(node, cluster, engine, readers, names, views, systemTables);
         inserts = new Inserts(names, parser, selects, writer);
-        ddl = new Ddl(cluster, readers.cuts(), names, parser, views, selects, node.settings());
+        ddl = new Ddl(cluster, readers, names, parser, views, selects, node.settings());
     }
 
     @Override

@@ -27,7 +27,9 @@ import io.tidewater.sql.tree.SqlErrors;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Carries out CREATE, ALTER and DROP through the controller. */
@@ -45,6 +47,7 @@ final class Ddl {
     private final SecureRandom random = new SecureRandom();
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
+    private final LongSupplier clock;
     private final Names names;
     private final Parser parser;
     private final ViewCompiler views;
@@ -53,7 +56,7 @@ final class Ddl {
 
     Ddl(
             Cluster cluster,
-            Supplier<Cuts> cuts,
+            Readers readers,
             Names names,
             Parser parser,
             ViewCompiler views,
@@ -62,7 +65,8 @@ final class Ddl {
         this.selects = selects;
         this.undropMillis = settings.get(UNDROP_TIME);
         this.cluster = cluster;
-        this.cuts = cuts;
+        this.cuts = readers.cuts();
+        this.clock = () -> readers.catalog().nowMillis();
         this.names = names;
         this.parser = parser;
         this.views = views;
@@ -206,7 +210,11 @@ final class Ddl {
         } else if (drop.purge() || undropMillis == 0) {
             erase(table, query);
         } else {
-            long nowMillis = System.currentTimeMillis();
+            // UNDROP takes the latest of a name, whatever the clocks said at the earlier drops.
+            long nowMillis = names.dropped(Access.ALL)
+                    .filter(other -> other.name().equalsIgnoreCase(table.name()))
+                    .mapToLong(other -> Objects.requireNonNull(other.dropped()).atMillis() + 1)
+                    .reduce(clock.getAsLong(), Math::max);
             replace(
                     table.withDropped(
                             new TableDefinition.Dropped(query.access().who(), nowMillis, nowMillis + undropMillis)),
