@@ -10,6 +10,7 @@ import io.tidewater.reads.rows.Subject;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.log.PartitionLogs;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.NodeContext;
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -34,7 +35,7 @@ class PullServerTest {
             return ClusterState.UNKNOWN;
         });
         PartitionLogs logs = answering(PartitionLogs.class, () -> CompletableFuture.completedFuture(new long[1]));
-        NodeContext node = new NodeContext("n1", 1, null, 1, 0, null, null, null, null);
+        NodeContext node = new NodeContext("n1", 1, null, 1, 0, null, null, null, null, MemoryPool.ofNode(1L << 30));
         Topic topic =
                 Topic.of(new Subject(1, 1, 0, null, List.of(new Column(3, "k", ColumnType.BIGINT, true)), 0, -1, 0, 1));
         try {

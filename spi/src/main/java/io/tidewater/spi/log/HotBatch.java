@@ -12,4 +12,8 @@ public record HotBatch(int partition, long firstPosition, ColumnBatch batch, int
     public int rowCount() {
         return toRow - fromRow;
     }
+
+    public HotBatch withRows(int from, int to) {
+        return from == fromRow && to == toRow ? this : new HotBatch(partition, firstPosition, batch, from, to);
+    }
 }

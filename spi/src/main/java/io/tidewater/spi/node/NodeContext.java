@@ -20,7 +20,8 @@ public record NodeContext(
         Settings settings,
         Metrics metrics,
         Peers peers,
-        Background background) {
+        Background background,
+        MemoryPool memory) {
     public NodeContext(
             String nodeId,
             long runId,
@@ -30,7 +31,19 @@ public record NodeContext(
             Settings settings,
             Metrics metrics,
             Peers peers) {
-        this(nodeId, runId, directory, cores, memoryBytes, settings, metrics, peers, new Background());
+        this(
+                nodeId,
+                runId,
+                directory,
+                cores,
+                memoryBytes,
+                settings,
+                metrics,
+                peers,
+                new Background(),
+                MemoryPool.ofNode(memoryBytes));
+        metrics.gauge(
+                "memory_reserved_bytes", "Heap that steps of work and requests have reserved", memory::reservedBytes);
         metrics.gauge(
                 "background_failures_total", "Attempts at background work that failed", background::failedAttempts);
         metrics.gauge(

@@ -1,0 +1,143 @@
+package io.tidewater.spi.node;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
+import io.tidewater.core.TidewaterException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heap that all work in flight on a node shares. Background work and requests may each take two thirds of it, so each has
+ * a third that the other cannot take. Either may always have one reservation, however large, which then runs alone.
+ *
+ * <p>Reserve once for a step, and never wait for a reservation while holding one.
+ */
+public final class MemoryPool {
+    private static final long RETRY_MILLIS = 250;
+
+    private final long capacityBytes;
+    private final Side background = new Side();
+    private final Side requests = new Side();
+
+    /** Guarded by the pool. */
+    private static final class Side {
+        private final Deque<Reservation> urgent = new ArrayDeque<>();
+        private final Deque<Reservation> waiting = new ArrayDeque<>();
+        private long heldBytes;
+    }
+
+    /** Any thread may close it, more than once. */
+    public final class Reservation implements AutoCloseable {
+        private final Side side;
+        private long bytes;
+
+        private Reservation(Side side) {
+            this.side = side;
+        }
+
+        /** Takes or gives back the difference without waiting. If there is no room, it keeps what it had. */
+        public boolean tryResize(long newBytes) {
+            synchronized (MemoryPool.this) {
+                long more = newBytes - bytes;
+                if (more > 0 && side.heldBytes > bytes && !hasRoom(side, more)) {
+                    return false;
+                }
+                side.heldBytes += more;
+                bytes = newBytes;
+                if (more < 0) {
+                    MemoryPool.this.notifyAll();
+                }
+                return true;
+            }
+        }
+
+        /** Like {@link #tryResize}, but fails with {@link ErrorCode#OVERLOADED}. */
+        public void resize(long newBytes) {
+            if (!tryResize(newBytes)) {
+                throw overloaded();
+            }
+        }
+
+        @Override
+        public void close() {
+            tryResize(0);
+        }
+    }
+
+    public MemoryPool(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    public static MemoryPool ofNode(long nodeBytes) {
+        return new MemoryPool(MemoryShare.SORTED_SLICE.of(nodeBytes)
+                + MemoryShare.HELD_BACK_ROWS.of(nodeBytes)
+                + MemoryShare.SPOOLS.of(nodeBytes));
+    }
+
+    /** The most that one step should take, which is what each side is sure of. */
+    public long stepBytes() {
+        return capacityBytes / 3;
+    }
+
+    public synchronized long reservedBytes() {
+        return background.heldBytes + requests.heldBytes;
+    }
+
+    /** Waits for room, ahead of all other background work. */
+    public Reservation forSeal(long bytes) {
+        return await(background, background.urgent, bytes, null);
+    }
+
+    /** Waits for room, in turn. An interrupt ends the wait with {@link ErrorCode#UNAVAILABLE}. */
+    public Reservation forBackground(long bytes) {
+        return await(background, background.waiting, bytes, null);
+    }
+
+    /** Never waits: it passes those that do, or fails with {@link ErrorCode#OVERLOADED}. */
+    public Reservation forRequest(long bytes) {
+        Reservation reservation = new Reservation(requests);
+        reservation.resize(bytes);
+        return reservation;
+    }
+
+    /** Waits for room, in turn, and fails with {@link ErrorCode#OVERLOADED} at the deadline. */
+    public Reservation forRequest(long bytes, Deadline deadline) {
+        return await(requests, requests.waiting, bytes, deadline);
+    }
+
+    private synchronized Reservation await(
+            Side side, Deque<Reservation> line, long bytes, @Nullable Deadline deadline) {
+        Reservation reservation = new Reservation(side);
+        line.add(reservation);
+        try {
+            while (!reservation.equals((side.urgent.isEmpty() ? side.waiting : side.urgent).peek())
+                    || !reservation.tryResize(bytes)) {
+                if (deadline != null && deadline.hasPassed()) {
+                    throw overloaded();
+                }
+                wait(deadline == null ? 0 : Math.max(1, deadline.remainingMillis()));
+            }
+            return reservation;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The work was cancelled", e);
+        } finally {
+            line.remove(reservation);
+            notifyAll();
+        }
+    }
+
+    /** What the other side holds beyond its limit is one large step, and takes nothing from this side's third. */
+    private boolean hasRoom(Side side, long more) {
+        long other = reservedBytes() - side.heldBytes;
+        return side.heldBytes + more <= Math.clamp(capacityBytes - other, stepBytes(), 2 * stepBytes());
+    }
+
+    private static TidewaterException overloaded() {
+        return Problem.of(ErrorCode.OVERLOADED, "This node's memory for requests is in use; retry later")
+                .withRetryAfterMillis(RETRY_MILLIS)
+                .toException();
+    }
+}
