@@ -1,0 +1,59 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+
+/**
+ * A backup that a release made must restore whole in every later one. The archive is the folder that {@code backup} wrote of
+ * 40 durable rows, with a view, an index and a plain view. Never change it.
+ */
+@ExtendWith(NodeLogs.class)
+class ReleasedBackupTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    @Timeout(600)
+    void aBackupOfAnEarlierReleaseHasAllItsRowsAndDefinitions() throws IOException {
+        Path backup = directory.resolve("backup");
+        unpack(Path.of("src/test/released/0.3.0-backup.zip"), backup);
+        try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of())) {
+            LocalCluster processes = cluster.processes();
+            processes.plan().nodeIds().forEach(processes::wipe);
+            String config = directory.resolve("cluster/conf/n1.properties").toString();
+            assertThat(TestCluster.run("restore", backup.toString(), "--config", config, "--set", "store.prefix=new")
+                            .err())
+                    .isEmpty();
+            processes.replan(3, Map.of("store.prefix", "new"));
+            cluster.up();
+
+            String token = cluster.sql("INSERT INTO t (id) VALUES (40)").get("token").asText();
+            assertThat(cluster.sql("""
+                                    SELECT count(*), sum(id), sum(price), (SELECT sum(n) FROM daily), (SELECT count(*) FROM ids),
+                                        (SELECT max(id) FROM t WHERE matches(note, 'word7'))
+                                    FROM t""", token).get("rows"))
+                    .hasToString("[[41,820,50.0,41,41,7]]");
+        }
+    }
+
+    private static void unpack(Path archive, Path folder) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(archive);
+                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, Path.of(folder.toString(), entry.toString()));
+            }
+        }
+    }
+}
