@@ -23,7 +23,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
 /** The {@code tidewater} command. */
 @Command(
         name = "tidewater",
-        version = "tidewater 0.3.0",
+        version = "tidewater 0.4.0",
         description = "A streaming lakehouse in which every stage says how far it has caught up.",
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,

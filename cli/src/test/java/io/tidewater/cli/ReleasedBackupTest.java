@@ -6,14 +6,14 @@ import io.tidewater.cli.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.util.stream.Stream;
 
 /**
  * A backup that a release made must restore whole in every later one. The archive is the folder that {@code backup} wrote of
@@ -39,12 +39,12 @@ class ReleasedBackupTest {
             processes.replan(3, Map.of("store.prefix", "new"));
             cluster.up();
 
-            String token = cluster.sql("INSERT INTO t (id) VALUES (40)").get("token").asText();
+            String token =
+                    cluster.sql("INSERT INTO t (id) VALUES (40)").get("token").asText();
             assertThat(cluster.sql("""
                                     SELECT count(*), sum(id), sum(price), (SELECT sum(n) FROM daily), (SELECT count(*) FROM ids),
                                         (SELECT max(id) FROM t WHERE matches(note, 'word7'))
-                                    FROM t""", token).get("rows"))
-                    .hasToString("[[41,820,50.0,41,41,7]]");
+                                    FROM t""", token).get("rows")).hasToString("[[41,820,50.0,41,41,7]]");
         }
     }
 
