@@ -28,10 +28,20 @@ record ForwardedWrite(String tableName, int schemaVersion, WriteRequest request)
     /** Too long for the gateway to wait out: it would send the same rows, which only their client can look up afresh. */
     private static final long RETRY_MILLIS = WriteGateway.SHORT_HINT_MILLIS + 1;
 
-    /** Present if a name now means another table or column, or values were rounded to a type that has since been widened. */
+    /**
+     * Present if the leader has not heard of the rows' schema, since its positions must hold no row of a later one. Also if a
+     * name now means another table or column, or values were rounded to a type that has since been widened.
+     */
     Optional<Problem> refusalUnder(ClusterState state) {
-        return Optional.ofNullable(state.tables().get(request.tableId()))
-                .map(TablePlacement::definition)
+        TablePlacement known = state.tables().get(request.tableId());
+        if (known == null || known.definition().schema().version() < schemaVersion) {
+            // There is no hint, so the gateway tries again by itself.
+            return Optional.of(Problem.of(
+                            ErrorCode.UNAVAILABLE,
+                            "The partition's leader has not yet heard of the last change to " + tableName)
+                    .withOutcome(Outcome.NOT_WRITTEN));
+        }
+        return Optional.of(known.definition())
                 .filter(table -> hasLostName(table, state) || hasAlteredColumn(table))
                 .map(_ -> Problem.of(
                                 ErrorCode.UNAVAILABLE,

@@ -67,7 +67,24 @@ class WriteGatewayTest {
         assertThat(attempts).hasValue(1);
     }
 
+    @Test
+    void aLeaderTakesNoRowsOfASchemaThatItHasNotHeardOf() {
+        List<Schema> schemas = List.of(TABLE.schema(), new Schema(2, COLUMNS, 3));
+        TableDefinition altered = new TableDefinition(1, "t", 2, 1, schemas, 0, 0, 0, List.of(), List.of());
+
+        Problem problem = write(altered, 1, 500)
+                .handle((_, failure) -> TidewaterException.from(failure).problem())
+                .join();
+
+        assertThat(problem.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(attempts).hasValue(0);
+    }
+
     private CompletableFuture<WriteAck> write(long hintMillis) {
+        return write(TABLE, hintMillis, 120_000);
+    }
+
+    private CompletableFuture<WriteAck> write(TableDefinition table, long hintMillis, long timeoutMillis) {
         Problem refusal = Problem.of(ErrorCode.UNAVAILABLE, "Not now")
                 .withOutcome(Outcome.NOT_WRITTEN)
                 .withRetryAfterMillis(hintMillis);
@@ -82,11 +99,10 @@ class WriteGatewayTest {
                         ? InvocationHandler.invokeDefault(self, method, arguments)
                         : method.getName().equals("state") ? STATE : null);
         return new WriteGateway(node.context(), cluster, logs, null, new LeaderRouter(cluster, timer), null)
-                .write(
-                        TABLE,
+                .write(table,
                         new BatchBuilder(COLUMNS).addRow(1L).build(),
                         Level.REPLICATED,
-                        Deadline.afterMillis(120_000));
+                        Deadline.afterMillis(timeoutMillis));
     }
 
     private static <T> T fake(Class<T> type, InvocationHandler handler) {
