@@ -9,9 +9,10 @@ import io.tidewater.lake.seal.TableSealer;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.task.Threads;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Catalog} that the rest of the node sees. */
@@ -19,9 +20,9 @@ final class LakeCatalog implements Catalog {
     private final NodeCatalog versions;
     private final TableRoles roles;
     private final Threads threads;
-    private final LongSupplier clock;
+    private final Supplier<OptionalLong> clock;
 
-    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads, LongSupplier clock) {
+    LakeCatalog(NodeCatalog versions, TableRoles roles, Threads threads, Supplier<OptionalLong> clock) {
         this.clock = clock;
         this.versions = versions;
         this.roles = roles;
@@ -29,8 +30,8 @@ final class LakeCatalog implements Catalog {
     }
 
     @Override
-    public long nowMillis() {
-        return clock.getAsLong();
+    public OptionalLong nowMillis() {
+        return clock.get();
     }
 
     @Override

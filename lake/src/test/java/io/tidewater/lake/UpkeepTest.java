@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -285,6 +286,19 @@ class UpkeepTest {
         assertThatThrownBy(() -> cluster.node(0).lake().durableTables().define(Tables.readings(3), 1, deadline()))
                 .hasMessageContaining("dropped");
         assertThatThrownBy(() -> cluster.pinCurrent(0)).hasMessageContaining("dropped");
+    }
+
+    @Test
+    void aDropThatOneClockHasTimedIsKeptForItsWholeTime() {
+        start(Tables.readings(3));
+        long week = TimeUnit.DAYS.toMillis(7);
+        long before = System.currentTimeMillis();
+        cluster.alter(Tables.readings(3).withDropped(new TableDefinition.Dropped("admin", 1, 1 + week, true)));
+
+        Supplier<TableDefinition.Dropped> dropped =
+                () -> cluster.state().table(Tables.ID).definition().dropped();
+        await("a majority has timed it", () -> !dropped.get().unconfirmed());
+        assertThat(dropped.get().untilMillis()).isGreaterThanOrEqualTo(before + week);
     }
 
     private List<String> dataKeys() {

@@ -10,6 +10,7 @@ import io.tidewater.spi.node.Peers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -43,16 +44,24 @@ public final class Clocks {
     }
 
     /** See {@link io.tidewater.spi.lake.Catalog#nowMillis}. */
-    public static long nowMillis(Peers peers, Cluster cluster) {
-        List<Long> answers = read(
-                peers,
-                chosen(cluster).filter(member -> member.state().isRunning()).toList());
-        return answers.isEmpty() ? System.currentTimeMillis() : middle(answers);
+    public static OptionalLong nowMillis(Peers peers, Cluster cluster) {
+        List<Member> asked = chosen(cluster).toList();
+        return notPassed(
+                read(
+                        peers,
+                        asked.stream()
+                                .filter(member -> member.state().isRunning())
+                                .toList()),
+                asked.size());
     }
 
-    /** Of two in the middle, the later. */
-    static long middle(List<Long> readings) {
-        return readings.stream().sorted().toList().get(readings.size() / 2);
+    /** The earliest time that a majority of {@code asked} clocks are known not to have passed. */
+    static OptionalLong notPassed(List<Long> answers, int asked) {
+        return answers.stream()
+                .mapToLong(Long::longValue)
+                .sorted()
+                .skip(asked / 2)
+                .findFirst();
     }
 
     private static Stream<Member> chosen(Cluster cluster) {

@@ -81,7 +81,12 @@ public final class Janitor implements AutoCloseable {
         for (TablePlacement placement : cluster.state().tables().values()) {
             TableDefinition table = placement.definition();
             TableDefinition.Dropped dropped = table.dropped();
-            if (dropped != null
+            if (dropped != null && dropped.unconfirmed()) {
+                Clocks.nowMillis(node.peers(), cluster).ifPresent(nowMillis -> {
+                    Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
+                    deadline.await(cluster.alterTable(table.withDropped(dropped.confirmedAt(nowMillis)), deadline));
+                });
+            } else if (dropped != null
                     && dropped.untilMillis() <= System.currentTimeMillis()
                     && dropped.untilMillis() <= Clocks.agreedMillis(node.peers(), cluster)) {
                 // The revision keeps a table that has just been brought back from being erased.

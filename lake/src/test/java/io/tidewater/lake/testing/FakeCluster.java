@@ -14,6 +14,19 @@ public final class FakeCluster implements Cluster {
     private volatile ClusterState state = ClusterState.UNKNOWN;
     private volatile Consumer<ClusterState> listener = _ -> {};
 
+    private final Consumer<TableDefinition> controller;
+
+    public FakeCluster() {
+        this(_ -> {
+            throw unexpected();
+        });
+    }
+
+    /** {@code controller} takes the definitions that this node proposes. */
+    public FakeCluster(Consumer<TableDefinition> controller) {
+        this.controller = controller;
+    }
+
     public synchronized void publish(ClusterState next) {
         state = next;
         listener.accept(next);
@@ -41,7 +54,7 @@ public final class FakeCluster implements Cluster {
 
     @Override
     public CompletableFuture<Void> alterTable(TableDefinition table, Deadline deadline) {
-        throw unexpected();
+        return CompletableFuture.runAsync(() -> controller.accept(table), Thread::startVirtualThread);
     }
 
     @Override

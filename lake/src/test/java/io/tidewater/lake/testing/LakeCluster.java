@@ -3,6 +3,8 @@ package io.tidewater.lake.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.LakePart;
 import io.tidewater.lake.catalog.PinnedVersion;
 import io.tidewater.lake.format.Keys;
@@ -95,7 +97,7 @@ public final class LakeCluster implements AutoCloseable {
     /** Starts a node that leads nothing, and tells nobody. */
     public void launch(int index) {
         LoopbackNode host = new LoopbackNode("n" + index, directory, settings);
-        FakeCluster cluster = new FakeCluster();
+        FakeCluster cluster = new FakeCluster(next -> alterThrough(node(index), next));
         FakeLeader leader = new FakeLeader(log);
         FakeFiles files = new FakeFiles(directory, store);
         LakePart lake = LakePart.start(host.context(), cluster, store, files, leader, leader, files);
@@ -140,7 +142,18 @@ public final class LakeCluster implements AutoCloseable {
     }
 
     public void alter(TableDefinition next) {
-        node(1).lake().durableTables().define(next, incarnation, deadline());
+        define(node(1), next);
+    }
+
+    private synchronized void alterThrough(Node node, TableDefinition next) {
+        if (next.revision() != table.revision() + 1) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The table was changed meanwhile");
+        }
+        define(node, next);
+    }
+
+    private synchronized void define(Node node, TableDefinition next) {
+        node.lake().durableTables().define(next, incarnation, deadline());
         table = next;
         publish();
     }

@@ -8,10 +8,21 @@ import org.junit.jupiter.api.Test;
 class ClocksTest {
     @Test
     void oneClockThatIsBehindDoesNotSetTheTimeOfADrop() {
-        assertThat(Clocks.middle(List.of(1L, 1_000L, 1_001L))).isEqualTo(1_000);
-        assertThat(Clocks.middle(List.of(1_000L, 1L))).as("with a node down").isEqualTo(1_000);
-        assertThat(Clocks.middle(List.of(9_000L, 1_000L, 1_001L)))
+        assertThat(Clocks.notPassed(List.of(1L, 1_000L, 1_001L), 3)).hasValue(1_000);
+        assertThat(Clocks.notPassed(List.of(1_000L, 1L), 3))
+                .as("with a node down")
+                .hasValue(1_000);
+        assertThat(Clocks.notPassed(List.of(9_000L, 1_000L, 1_001L), 3))
                 .as("one ahead")
-                .isEqualTo(1_001);
+                .hasValue(1_001);
+    }
+
+    @Test
+    void aMinorityOfClocksSetsNoTime() {
+        assertThat(Clocks.notPassed(List.of(1L), 3)).as("only its own answers").isEmpty();
+        assertThat(Clocks.notPassed(List.of(1L, 2L), 5)).isEmpty();
+        assertThat(Clocks.notPassed(List.of(1L, 2L, 1_000L), 5))
+                .as("two behind and two down")
+                .hasValue(1_000);
     }
 }

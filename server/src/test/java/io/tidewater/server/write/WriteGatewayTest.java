@@ -99,7 +99,8 @@ class WriteGatewayTest {
                         ? InvocationHandler.invokeDefault(self, method, arguments)
                         : method.getName().equals("state") ? STATE : null);
         return new WriteGateway(node.context(), cluster, logs, null, new LeaderRouter(cluster, timer), null)
-                .write(table,
+                .write(
+                        table,
                         new BatchBuilder(COLUMNS).addRow(1L).build(),
                         Level.REPLICATED,
                         Deadline.afterMillis(timeoutMillis));

@@ -3,6 +3,7 @@ package io.tidewater.spi.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.LongConsumer;
@@ -43,9 +44,9 @@ public interface Catalog {
         return floors.state() == Future.State.SUCCESS ? floors.resultNow() : null;
     }
 
-    /** The time from which to count how long something is kept. No one node's clock can set it back, if another answers. It blocks. */
-    default long nowMillis() {
-        return System.currentTimeMillis();
+    /** A time that a majority of the nodes' wall clocks have not passed, or empty if too few answer. It blocks. */
+    default OptionalLong nowMillis() {
+        return OptionalLong.of(System.currentTimeMillis());
     }
 
     /** Hears a table's ID when this node learns a newer version. It must not block. */

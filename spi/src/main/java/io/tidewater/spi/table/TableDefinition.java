@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeFieldId the TIMESTAMP, TIMESTAMPTZ or DATE column that orders history, or {@link #NO_FIELD}
  * @param keyFieldId the column that lookups go by, or {@link #NO_FIELD}
  * @param retentionMillis how long rows are kept, by the time column; 0 keeps them for ever
+ * @param floorCount how many retention floors have been put in force. The catalog has the floors themselves
+ * @param floorIsDue whether another may come in force at any moment, so that a read must ask the controller
  * @param dropped if not null, the table has no name and no client can reach it, but it keeps its logs, files and stages
  */
 public record TableDefinition(
@@ -30,11 +32,22 @@ public record TableDefinition(
         List<ViewDefinition> views,
         List<IndexDefinition> indexes,
         List<PlainView> plainViews,
+        long floorCount,
+        boolean floorIsDue,
         @Nullable Dropped dropped) {
     public static final int NO_FIELD = 0;
 
-    /** The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}. */
-    public record Dropped(String by, long atMillis, long untilMillis) {}
+    /**
+     * The times are by the wall clock. The table is erased once a majority of clocks have passed {@code untilMillis}.
+     *
+     * @param unconfirmed whether the times rest on one node's clock. Such a table is not erased
+     */
+    public record Dropped(String by, long atMillis, long untilMillis, boolean unconfirmed) {
+        /** Kept for its whole time, counted from a moment that a majority of clocks have not passed. */
+        public Dropped confirmedAt(long nowMillis) {
+            return new Dropped(by, atMillis, nowMillis + untilMillis - atMillis, false);
+        }
+    }
 
     public TableDefinition {
         plainViews = Objects.requireNonNullElse(plainViews, List.of());
@@ -63,6 +76,8 @@ public record TableDefinition(
                 views,
                 indexes,
                 List.of(),
+                0,
+                false,
                 null);
     }
 
@@ -80,6 +95,8 @@ public record TableDefinition(
                 views,
                 indexes,
                 plainViews,
+                floorCount,
+                floorIsDue,
                 value);
     }
 
@@ -96,6 +113,26 @@ public record TableDefinition(
                 views,
                 indexes,
                 value,
+                floorCount,
+                floorIsDue,
+                dropped);
+    }
+
+    public TableDefinition withFloors(long count, boolean isDue) {
+        return new TableDefinition(
+                id,
+                name,
+                revision + 1,
+                partitionCount,
+                schemas,
+                timeFieldId,
+                keyFieldId,
+                retentionMillis,
+                views,
+                indexes,
+                plainViews,
+                count,
+                isDue,
                 dropped);
     }
 

@@ -29,7 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /** Carries out CREATE, ALTER and DROP through the controller. */
@@ -47,7 +47,7 @@ final class Ddl {
     private final SecureRandom random = new SecureRandom();
     private final Cluster cluster;
     private final Supplier<Cuts> cuts;
-    private final LongSupplier clock;
+    private final Supplier<OptionalLong> clock;
     private final Names names;
     private final Parser parser;
     private final ViewCompiler views;
@@ -210,14 +210,15 @@ final class Ddl {
         } else if (drop.purge() || undropMillis == 0) {
             erase(table, query);
         } else {
+            OptionalLong agreed = clock.get();
             // UNDROP takes the latest of a name, whatever the clocks said at the earlier drops.
             long nowMillis = names.dropped(Access.ALL)
                     .filter(other -> other.name().equalsIgnoreCase(table.name()))
                     .mapToLong(other -> Objects.requireNonNull(other.dropped()).atMillis() + 1)
-                    .reduce(clock.getAsLong(), Math::max);
+                    .reduce(agreed.orElseGet(System::currentTimeMillis), Math::max);
             replace(
-                    table.withDropped(
-                            new TableDefinition.Dropped(query.access().who(), nowMillis, nowMillis + undropMillis)),
+                    table.withDropped(new TableDefinition.Dropped(
+                            query.access().who(), nowMillis, nowMillis + undropMillis, agreed.isEmpty())),
                     query);
         }
     }

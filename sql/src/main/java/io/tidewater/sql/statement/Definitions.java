@@ -233,6 +233,8 @@ public final class Definitions {
                 table.views(),
                 table.indexes(),
                 table.plainViews(),
+                table.floorCount(),
+                table.floorIsDue(),
                 table.dropped());
     }
 
@@ -253,6 +255,8 @@ public final class Definitions {
                 views,
                 indexes,
                 table.plainViews(),
+                table.floorCount(),
+                table.floorIsDue(),
                 table.dropped());
     }
 
