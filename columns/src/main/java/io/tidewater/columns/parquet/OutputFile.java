@@ -24,6 +24,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.BoundaryOrder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnIndex;
@@ -56,6 +58,7 @@ final class OutputFile {
     private final Bytes checksums = new Bytes();
     private final Extent[] extents;
     private final long[] nullCounts;
+    private final CRC32C wholeChecksum = new CRC32C();
     private long sizeBytes;
     private long rowCount;
 
@@ -70,6 +73,7 @@ final class OutputFile {
         Bytes magic = new Bytes();
         magic.writeInt(Footer.MAGIC);
         Files.write(path, Arrays.copyOf(magic.array, magic.at));
+        wholeChecksum.update(magic.array, 0, magic.at);
         sizeBytes = magic.at;
     }
 
@@ -82,7 +86,7 @@ final class OutputFile {
         int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
-            OutputStream out = Channels.newOutputStream(file);
+            OutputStream out = new CheckedOutputStream(Channels.newOutputStream(file), wholeChecksum);
             for (int index = 0; index < columns.size(); index++) {
                 Chunk chunk = chunks.get(index);
                 group.addToColumns(describe(columns.get(index), chunk, rows));
@@ -129,6 +133,7 @@ final class OutputFile {
         try (OutputStream out = Files.newOutputStream(path, StandardOpenOption.APPEND)) {
             out.write(indexes.array, 0, indexes.at);
         }
+        wholeChecksum.update(indexes.array, 0, indexes.at);
         List<ColumnBounds> bounds = IntStream.range(0, columns.size())
                 .filter(index -> !columns.get(index).name().startsWith(DROPPED_PREFIX))
                 // This is also how the lake tells these files from older ones, whose footers have bounds on UUIDs.
@@ -139,7 +144,8 @@ final class OutputFile {
                         icebergBound(index, false),
                         icebergBound(index, true)))
                 .toList();
-        return new ParquetFiles.Written(path, sizeBytes + indexes.at, rowCount, bounds, day);
+        return new ParquetFiles.Written(
+                path, sizeBytes + indexes.at, (int) wholeChecksum.getValue(), rowCount, bounds, day);
     }
 
     /** The index offsets that this sets count from the first index, until {@link #finish} knows where that lies. */

@@ -45,7 +45,7 @@ public final class Uploader {
     public DataFile upload(
             long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
         String key = Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, nodeId);
-        store.at(priority).putFile(key, written.path(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
+        store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
         try {
             cache.adopt(key, written.path());
         } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.tidewater.lake.testing;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     /** While this is set, each key's copy is cut short until it is forgotten. */
     public volatile boolean copiesDamaged;
+
+    /** So many of the next files have a bit flipped on the disk. */
+    public final AtomicInteger writesToDamage = new AtomicInteger();
 
     /** The next file that is written lists these bounds too. */
     public final AtomicReference<List<ColumnBounds>> moreBounds = new AtomicReference<>(List.of());
@@ -136,7 +141,12 @@ public final class FakeFiles implements ParquetFiles, FileCache {
         byte[] bytes = Row.toBytes(rows);
         List<ColumnBounds> bounds = new ArrayList<>(boundsOf(rows));
         bounds.addAll(moreBounds.getAndSet(List.of()));
-        return new Written(unchecked(() -> Files.write(scratchFile(), bytes)), bytes.length, rows.size(), bounds, day);
+        int checksum = Checksums.crc32c(bytes);
+        if (writesToDamage.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+            bytes[bytes.length - 1] ^= 1;
+        }
+        Path path = unchecked(() -> Files.write(scratchFile(), bytes));
+        return new Written(path, bytes.length, checksum, rows.size(), bounds, day);
     }
 
     private static <T> T unchecked(Callable<T> work) {

@@ -4,8 +4,8 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.testing.MemoryObjectStore;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -78,7 +78,7 @@ public class FaultyStore extends MemoryObjectStore {
     }
 
     @Override
-    public void putFile(String key, Path file, Deadline deadline) {
+    public void putFile(String key, CheckedFile file, Deadline deadline) {
         refuseIf(refusesUploads);
         super.putFile(key, file, deadline);
     }

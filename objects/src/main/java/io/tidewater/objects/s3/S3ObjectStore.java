@@ -6,12 +6,9 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.objects.policy.StorePolicy;
 import io.tidewater.objects.policy.StorePolicy.Mode;
 import io.tidewater.objects.policy.StorePolicy.Request;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -56,14 +53,9 @@ record S3ObjectStore(S3Calls calls, StorePolicy policy, LongAdder bytesRead, Lon
     }
 
     @Override
-    public void putFile(String key, Path file, Deadline deadline) {
-        try {
-            long sizeBytes = Files.size(file);
-            new FileUpload(calls, policy, priority, key, file, sizeBytes, deadline).run();
-            bytesWritten.add(sizeBytes);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    public void putFile(String key, CheckedFile file, Deadline deadline) {
+        new FileUpload(calls, policy, priority, key, file, deadline).run();
+        bytesWritten.add(file.sizeBytes());
     }
 
     @Override

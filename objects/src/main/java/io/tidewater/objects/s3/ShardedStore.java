@@ -3,8 +3,8 @@ package io.tidewater.objects.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
@@ -40,7 +40,7 @@ record ShardedStore(List<ObjectStore> shards) implements ObjectStore {
     }
 
     @Override
-    public void putFile(String key, Path file, Deadline deadline) {
+    public void putFile(String key, CheckedFile file, Deadline deadline) {
         shardOf(key).putFile(key, file, deadline);
     }
 

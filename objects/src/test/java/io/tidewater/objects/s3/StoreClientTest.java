@@ -9,12 +9,15 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.testing.Waiting;
 import io.tidewater.standin.Faults;
 import io.tidewater.standin.StoreServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class StoreClientTest {
@@ -82,7 +87,7 @@ class StoreClientTest {
         assertThat(store.get("pointer", later()).orElseThrow().bytes()).isEqualTo(bytes("2"));
 
         byte[] content = random(33 << 20);
-        connect(Map.of()).putFile("parts", Files.write(directory.resolve("large"), content), later());
+        connect(Map.of()).putFile("parts", CheckedFile.write(directory.resolve("large"), content), later());
         assertThat(Arrays.equals(store.get("parts", later()).orElseThrow().bytes(), content))
                 .isTrue();
 
@@ -124,7 +129,7 @@ class StoreClientTest {
         assertThat(read)
                 .isEqualTo(IntStream.range(0, 100).mapToObj(Integer::toString).toList());
         byte[] content = random(40 << 20);
-        store.putFile("large", Files.write(directory.resolve("large"), content), later());
+        store.putFile("large", CheckedFile.write(directory.resolve("large"), content), later());
         assertThat(Arrays.mismatch(store.get("large", later()).orElseThrow().bytes(), content))
                 .isEqualTo(-1);
     }
@@ -145,10 +150,30 @@ class StoreClientTest {
         assertThat(keys(store)).containsExactly("a");
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, false", "300000, false", "34000000, false", "300000, true"})
+    void aFileThatChangesOnTheDiskIsNeverStored(int sizeBytes, boolean wantsChecksums) throws Exception {
+        byte[] content = random(sizeBytes);
+        CheckedFile file = CheckedFile.write(directory.resolve("sealed"), content);
+        server.setFaults(Faults.parse("{\"down\": true}"));
+        CompletableFuture<Void> upload = CompletableFuture.runAsync(() -> store.putFile("sealed", file, later()));
+        Waiting.await("the upload has been tried", store::isKnownDown);
+
+        content[sizeBytes / 2] ^= 1;
+        Files.write(file.path(), content, StandardOpenOption.WRITE);
+        server.setFaults(Faults.parse("{\"require_checksum_on_put\": %s}".formatted(wantsChecksums)));
+
+        assertThatThrownBy(upload::get).matches(CheckedFile::isDamage);
+        assertThatThrownBy(() -> store.putFile("sealed", file, later())).matches(CheckedFile::isDamage);
+        Files.write(file.path(), Arrays.copyOf(content, sizeBytes / 2));
+        assertThatThrownBy(() -> store.putFile("sealed", file, later())).matches(CheckedFile::isDamage);
+        assertThat(keys(store)).isEmpty();
+    }
+
     @Test
     void multipartUploadStartsAgainWhenTheStoreForgetsIt() throws Exception {
         byte[] content = random(40 << 20);
-        Path file = Files.write(directory.resolve("large"), content);
+        CheckedFile file = CheckedFile.write(directory.resolve("large"), content);
         server.setFaults(Faults.parse("{\"bytes_per_second\": 1000000}"));
         CompletableFuture<Void> upload = CompletableFuture.runAsync(() -> store.putFile("large", file, later()));
         while (directory.resolve("store/incoming").toFile().list().length == 0) {

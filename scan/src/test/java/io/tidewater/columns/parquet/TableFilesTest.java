@@ -19,6 +19,7 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Extent;
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
@@ -340,7 +341,10 @@ class TableFilesTest {
         assertThat(query("SELECT count(*) FROM h WHERE " + kept, inputs))
                 .containsExactly(
                         List.of(written.stream().mapToLong(Written::rowCount).sum()));
-        written.forEach(file -> assertThat(file.path()).hasSize(file.sizeBytes()));
+        assertThat(written).allSatisfy(file -> {
+            assertThat(file.path()).hasSize(file.sizeBytes());
+            assertThat(Checksums.crc32c(Files.readAllBytes(file.path()))).isEqualTo(file.checksum());
+        });
     }
 
     private static Written seal(TableDefinition table, List<HotBatch> rows) {

@@ -2,6 +2,7 @@ package io.tidewater.spi.lake;
 
 import io.tidewater.core.Floors;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.table.TableDefinition;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,14 +13,20 @@ public interface ParquetFiles {
     /**
      * A local file that is ready for upload.
      *
+     * @param checksum CRC32C of all that was written
      * @param day for a file that was split by time, its day since 1970, or null for rows without a time
      */
     record Written(
             Path path,
             long sizeBytes,
+            int checksum,
             long rowCount,
             List<ColumnBounds> bounds,
-            @Nullable Integer day) {}
+            @Nullable Integer day) {
+        public CheckedFile file() {
+            return new CheckedFile(path, sizeBytes, checksum);
+        }
+    }
 
     /**
      * How to merge files. Each row group comes out ordered by key, or by time if the table has no key. Neighbouring

@@ -1,13 +1,13 @@
 package io.tidewater.spi.testing;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
@@ -53,11 +53,15 @@ public class MemoryObjectStore implements ObjectStore {
     }
 
     @Override
-    public void putFile(String key, Path file, Deadline deadline) {
+    public void putFile(String key, CheckedFile file, Deadline deadline) {
         try {
-            put(key, Files.readAllBytes(file), deadline);
+            byte[] bytes = Files.readAllBytes(file.path());
+            if (bytes.length != file.sizeBytes() || Checksums.crc32c(bytes) != file.checksum()) {
+                throw file.damaged(null);
+            }
+            put(key, bytes, deadline);
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            throw file.damaged(e);
         }
     }
 

@@ -1,0 +1,32 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.testing.FakeFiles;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FailingDiskTest {
+    @Test
+    void aSealOrMergeThatTheDiskDamagesIsMadeAgain(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
+            FakeFiles files = cluster.node(0).files();
+            files.mergesFail = true;
+            files.writesToDamage.set(1);
+            cluster.writeDurably(0, 1);
+            cluster.writeDurably(0, 2);
+            cluster.assertAllDurable();
+            assertThat(files.writesToDamage).hasValue(0);
+
+            files.writesToDamage.set(1);
+            files.mergesFail = false;
+            await("the files are merged", () -> cluster.currentFiles().size() == 1);
+            cluster.assertAllDurable();
+            assertThat(files.writesToDamage).hasValue(0);
+        }
+    }
+}
