@@ -10,6 +10,7 @@ import io.tidewater.derived.search.IndexReads;
 import io.tidewater.derived.view.ViewKind;
 import io.tidewater.derived.view.ViewReads;
 import io.tidewater.scan.engine.Engine;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.stage.DerivedStages;
 import io.tidewater.sql.extension.Searches;
@@ -29,12 +30,13 @@ final class DerivedPart implements AutoCloseable {
     private DerivedPart(Neighbours parts, ViewCompiler compiler) {
         this.engine = parts.engine();
         this.raw = new RawRows(parts);
+        MemoryPool memory = parts.node().memory();
         this.stages = new StageService(
                 parts,
                 table -> Stream.concat(
                                 table.views().stream()
-                                        .map(view -> ViewKind.bind(table, view, parts.engine(), compiler)),
-                                table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine())))
+                                        .map(view -> ViewKind.bind(table, view, parts.engine(), compiler, memory)),
+                                table.indexes().stream().map(index -> IndexKind.bind(index, parts.engine(), memory)))
                         .toList());
     }
 

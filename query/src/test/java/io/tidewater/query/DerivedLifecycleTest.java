@@ -13,8 +13,8 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
-import io.tidewater.core.wire.Records;
 import io.tidewater.derived.search.IndexKind;
+import io.tidewater.derived.view.ViewKind;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
@@ -65,7 +65,7 @@ class DerivedLifecycleTest {
 
         table.define(Readings.table(2, 0, List.of(PER_MINUTE), List.of(INDEX)));
         write(6, 100);
-        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
         assertThat(table.backfilledRows).hasValueGreaterThan(50_000);
 
         table.seal();
@@ -88,7 +88,7 @@ class DerivedLifecycleTest {
     void leadersMoveWithoutAnyRowBeingReadAgain() {
         start(List.of(PER_MINUTE), List.of(INDEX));
         write(6, 10);
-        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
         cluster.store.setDown(true);
         for (String leader : List.of("n2", "n3", "n1", "n2")) {
             write(12, 100);
@@ -107,7 +107,7 @@ class DerivedLifecycleTest {
             assertThat(table.queriedRows).hasValue(0);
         }
         cluster.store.setDown(false);
-        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
         assertAnswersFromPiecesAlone(PER_MINUTE);
         assertThat(table.backfilledRows).hasValue(0);
     }
@@ -116,7 +116,7 @@ class DerivedLifecycleTest {
     void onlyTheRowsOfALostNodeAreReadAgain() {
         start(List.of(PER_MINUTE), List.of());
         write(6, 10);
-        awaitSaved(PER_MINUTE.id());
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
         cluster.store.setDown(true);
         write(12, 100);
         cluster.awaitCaughtUp(PER_MINUTE.id());
@@ -131,7 +131,7 @@ class DerivedLifecycleTest {
         table.setMember("n1", Member.State.DOWN);
         table.move(3, "n3");
         cluster.store.setDown(false);
-        awaitSaved(PER_MINUTE.id());
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
 
         // Partitions 0 and 3 had 200 rows each that had left the hot tier, and 3 had 200 more that may have.
         assertThat(table.backfilledRows).hasValueBetween(400, 2 * 600);
@@ -141,7 +141,7 @@ class DerivedLifecycleTest {
     void anIndexWithAnEarlierReleasesWordsIsMadeAgain() {
         start(List.of(), List.of(INDEX));
         write(6, 100);
-        awaitSaved(INDEX_PIECES);
+        cluster.awaitSaved(INDEX_PIECES);
         table.seal();
         cluster.running().forEach(cluster::kill);
         Deadline deadline = Deadline.afterMillis(10_000);
@@ -158,7 +158,7 @@ class DerivedLifecycleTest {
         assertThat(Readings.search(cluster, "n2", "oil", table.cut()))
                 .isNotEmpty()
                 .isEqualTo(Readings.testEveryRow(cluster, "oil", table.cut()));
-        awaitSaved(INDEX_PIECES);
+        cluster.awaitSaved(INDEX_PIECES);
         assertThat(table.backfilledRows).hasPositiveValue();
         await("the old pieces are deleted", () -> cluster.objects().stream().noneMatch(key -> key.startsWith(earlier)));
     }
@@ -168,7 +168,7 @@ class DerivedLifecycleTest {
         start(List.of(PER_MINUTE), List.of(INDEX));
         for (int round = 0; round < 20; round++) {
             write(6, 5);
-            awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+            cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
         }
         // Each of two stages saved 60 pieces, and each of three nodes keeps fewer than six of its own.
         await("replaced pieces are deleted", () -> cluster.objects().size() <= 2 * (1 + 3 * 5));
@@ -217,7 +217,7 @@ class DerivedLifecycleTest {
     void keepsUpWhileTheStoreIsDown() {
         start(List.of(PER_MINUTE), List.of(INDEX));
         write(6, 10);
-        awaitSaved(PER_MINUTE.id(), INDEX_PIECES);
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE), INDEX_PIECES);
         cluster.store.setDown(true);
         for (int round = 0; round < 60; round++) {
             write(6, 10);
@@ -248,10 +248,10 @@ class DerivedLifecycleTest {
             cluster.awaitCaughtUp(INDEX.id());
         }
         if (saved) {
-            awaitSaved(perRow.id(), INDEX_PIECES);
+            cluster.awaitSaved(ViewKind.storageId(perRow), INDEX_PIECES);
             // The third node commits the manifests, so after one more save it is sure to know of the first.
             table.move(2, "n3");
-            awaitSaved(perRow.id(), INDEX_PIECES);
+            cluster.awaitSaved(ViewKind.storageId(perRow), INDEX_PIECES);
         }
 
         try (BatchStream partials = Readings.partials(cluster, "n3", perRow, table.cut(), List.of());
@@ -286,7 +286,7 @@ class DerivedLifecycleTest {
     void rebuildsWhenAPieceIsLostOrDamagedInTheStore(int offset) {
         start(List.of(PER_MINUTE), List.of());
         write(6, 100);
-        awaitSaved(PER_MINUTE.id());
+        cluster.awaitSaved(ViewKind.storageId(PER_MINUTE));
         table.seal();
         cluster.running().forEach(cluster::kill);
         List<String> pieces =
@@ -316,13 +316,17 @@ class DerivedLifecycleTest {
     void retentionRebuildsAViewWithoutATimeKeyAndThenExpiresItsPieces() {
         start(List.of(PER_FEEDER), List.of());
         write(6, 200);
-        awaitSaved(PER_FEEDER.id());
+        cluster.awaitSaved(ViewKind.storageId(PER_FEEDER));
 
-        table.define(Readings.table(2, Duration.ofDays(20).toMillis(), List.of(PER_FEEDER), List.of()));
+        long retention = Duration.ofDays(20).toMillis();
+        table.define(Readings.table(2, retention, List.of(PER_FEEDER.afterRetention(0, retention)), List.of()));
         assertThat(cluster.watermarks(PER_FEEDER.id())).isEqualTo(table.cut().positions());
         await("the old pieces are gone and new ones saved", () -> {
             List<String> objects = cluster.objects();
-            return objects.size() > 3 && objects.stream().noneMatch(key -> key.startsWith("derived/7/66/"));
+            return objects.size() > 3
+                    && objects.stream()
+                            .noneMatch(
+                                    key -> key.startsWith("derived/7/%x/".formatted(ViewKind.storageId(PER_FEEDER))));
         });
         for (long daysKept : List.of(20, 3, 0)) {
             table.setFloor(Readings.NOW_MICROS
@@ -337,7 +341,7 @@ class DerivedLifecycleTest {
         start(List.of(), List.of(INDEX));
         write(6, 50);
         Cut before = table.cut();
-        awaitSaved(INDEX_PIECES);
+        cluster.awaitSaved(INDEX_PIECES);
 
         List<Column> columns = new ArrayList<>(Readings.COLUMNS);
         columns.set(1, new Column(4, "feeder", ColumnType.BIGINT, true));
@@ -351,7 +355,7 @@ class DerivedLifecycleTest {
                     new BatchBuilder(columns)
                             .addRow(Readings.NOW, 1L << 40, "north", "oil")
                             .build());
-            awaitSaved(INDEX_PIECES);
+            cluster.awaitSaved(INDEX_PIECES);
             for (Cut cut : List.of(before, table.cut())) {
                 assertThat(Readings.search(cluster, "n2", "oil", cut))
                         .isEqualTo(Readings.testEveryRow(cluster, "oil", cut));
@@ -367,24 +371,6 @@ class DerivedLifecycleTest {
     private void write(int batches, int rowCount) {
         for (int batch = 0; batch < batches; batch++) {
             table.write(batch % 6, Readings.randomBatch(random, rowCount));
-        }
-    }
-
-    /** The part of a stored manifest that a test looks at. */
-    record Saved(long[] boundary) {}
-
-    private void awaitSaved(long... storageIds) {
-        table.seal();
-        for (long storageId : storageIds) {
-            String key = "derived/7/%x/manifest".formatted(storageId);
-            await(
-                    key + " reaches the cut",
-                    () -> cluster.store
-                            .get(key, Deadline.afterMillis(1_000))
-                            .map(object -> Records.fromBytes(object.bytes(), Saved.class).boundary)
-                            .filter(boundary ->
-                                    Arrays.equals(boundary, table.cut().positions()))
-                            .isPresent());
         }
     }
 

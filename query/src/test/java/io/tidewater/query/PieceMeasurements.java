@@ -53,11 +53,20 @@ public final class PieceMeasurements {
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 DuckEngine engine = new DuckEngine(node.context())) {
             PieceMeasurements run = new PieceMeasurements(directory);
-            PieceKind view = ViewKind.bind(run.table, Readings.PER_MINUTE, engine, new ViewCompiler(engine))
+            PieceKind view = ViewKind.bind(
+                            run.table,
+                            Readings.PER_MINUTE,
+                            engine,
+                            new ViewCompiler(engine),
+                            node.context().memory())
                     .kind();
             run.print("late rows", view, () -> run.readings(17, 5_000, 14 * 96, 15 * MINUTE_MICROS, 650));
             run.print("live rows", view, () -> run.readings(320, 125, 2_000, 1_000, 133));
-            run.print("notes", IndexKind.bind(Readings.INDEX, engine).kind(), run::notes);
+            run.print(
+                    "notes",
+                    IndexKind.bind(Readings.INDEX, engine, node.context().memory())
+                            .kind(),
+                    run::notes);
         } finally {
             IOUtils.rm(directory);
         }

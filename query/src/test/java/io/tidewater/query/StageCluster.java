@@ -1,6 +1,7 @@
 package io.tidewater.query;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.wire.Records;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.scan.engine.DuckEngine;
@@ -13,6 +14,7 @@ import io.tidewater.spi.testing.Waiting;
 import io.tidewater.sql.plan.ViewCompiler;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,6 +102,23 @@ final class StageCluster implements AutoCloseable {
         await(
                 "stage " + stageId + " catches up",
                 () -> table.cut().equals(table.cut().withPositions(watermarks(stageId))));
+    }
+
+    /** The part of a stored manifest that a test looks at. */
+    record Saved(long[] boundary) {}
+
+    void awaitSaved(long... storageIds) {
+        table.seal();
+        for (long storageId : storageIds) {
+            String key = "derived/7/%x/manifest".formatted(storageId);
+            await(
+                    key + " reaches the cut",
+                    () -> store.get(key, Deadline.afterMillis(60_000))
+                            .map(object -> Records.fromBytes(object.bytes(), Saved.class).boundary)
+                            .filter(boundary ->
+                                    Arrays.equals(boundary, table.cut().positions()))
+                            .isPresent());
+        }
     }
 
     List<String> objects() {

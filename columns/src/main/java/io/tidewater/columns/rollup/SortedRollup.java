@@ -18,6 +18,15 @@ public final class SortedRollup {
     static final int MAX_ROWS = 1 << 21;
     private static final int FEW_ROWS = 2_048;
 
+    /** The arrays that are kept between runs are in no budget, so larger ones are let go. */
+    private static final long MAX_IDLE_BYTES = 16 << 20;
+
+    /** Each allows for an array's spare room, and for the copy that it grows from. */
+    private static final int SORT_ROW_BYTES = 48;
+
+    private static final int VALUE_BYTES = 20;
+    private static final int STATE_BYTES = 64;
+
     /**
      * The key that groups are ordered by first, in windows, and last. Only this key may have a step.
      *
@@ -58,34 +67,49 @@ public final class SortedRollup {
         };
     }
 
-    /** Returns false, having given no rows, if the values are too many, too large or too far apart. */
-    public boolean run(List<HotBatch> batches, Consumer<ColumnBatch> result) {
+    /** The heap that a run takes. */
+    public long sizeBytes(long rowCount, long groupCount) {
+        // A wide sum's values have 16 bytes more.
+        return rowCount * (SORT_ROW_BYTES + VALUE_BYTES * (rollup.keys().size() + 2L))
+                + groupCount * (STATE_BYTES * (rollup.measures().size() + 1L))
+                + Math.min(groupCount, Measures.MAX_TAKEN) * 2L * VALUE_BYTES * resultColumns.size();
+    }
+
+    /** Returns false, having given no rows, if it needs more heap, or the values are too many, too large or too far apart. */
+    public boolean run(List<HotBatch> batches, long maxBytes, Consumer<ColumnBatch> result) {
         long rowCount = batches.stream().mapToLong(HotBatch::rowCount).sum();
-        return run((fieldId, into) -> into.addAll(fieldId, batches), rowCount, result);
+        return run((fieldId, into) -> into.addAll(fieldId, batches), rowCount, maxBytes, result);
     }
 
     /** The same for batches that hold these columns in this order, whatever their field IDs. */
-    public boolean run(List<Column> columns, List<ColumnBatch> batches, Consumer<ColumnBatch> result) {
+    public boolean run(List<Column> columns, List<ColumnBatch> batches, long maxBytes, Consumer<ColumnBatch> result) {
         List<Integer> fieldIds = columns.stream().map(Column::fieldId).toList();
         return run(
                 (fieldId, into) -> batches.forEach(
                         batch -> into.add(batch.column(fieldIds.indexOf(fieldId)), 0, batch.rowCount())),
                 batches.stream().mapToLong(ColumnBatch::rowCount).sum(),
+                maxBytes,
                 result);
     }
 
-    private boolean run(Columns.Loader<RuntimeException> rows, long rowCount, Consumer<ColumnBatch> result) {
-        if (rowCount > MAX_ROWS) {
+    private boolean run(
+            Columns.Loader<RuntimeException> rows, long rowCount, long maxBytes, Consumer<ColumnBatch> result) {
+        if (rowCount > MAX_ROWS || sizeBytes(rowCount, 0) > maxBytes) {
             return false;
         }
         SoftReference<Run> kept = rowCount > FEW_ROWS ? idle.getAndSet(null) : null;
         Run run = kept == null ? null : kept.get();
         run = run == null ? new Run() : run;
-        if (!run.group(rows, (int) rowCount) || !run.measure(rows, (int) rowCount)) {
+        if (!run.group(rows, (int) rowCount)) {
+            return false;
+        }
+        run.groups.sort();
+        long bytes = sizeBytes(rowCount, run.groups.count());
+        if (bytes > maxBytes || !run.measure(rows, (int) rowCount)) {
             return false;
         }
         run.write(result);
-        if (rowCount > FEW_ROWS) {
+        if (rowCount > FEW_ROWS && bytes <= MAX_IDLE_BYTES) {
             // Only writing clears the measures.
             idle.set(new SoftReference<>(run));
         }
@@ -141,7 +165,6 @@ public final class SortedRollup {
         }
 
         boolean measure(Columns.Loader<RuntimeException> rows, int rowCount) {
-            groups.sort();
             measures.add(Columns.of(rows, measured), groups.rows(), groups.groups(), rowCount, groups.count());
             return !measures.mayHaveOverflowed();
         }

@@ -50,14 +50,14 @@ public final class RollupMeasurements {
         List<HotBatch> late = readings(85_000, 14 * 1_440, 25);
         List<HotBatch> partials = new ArrayList<>();
         for (int step = 0; step < 10; step++) {
-            sortedBuild.run(readings(10_000 + step, 2_000, 25), batch -> partials.add(whole(batch)));
+            sortedBuild.run(readings(10_000 + step, 2_000, 25), Long.MAX_VALUE, batch -> partials.add(whole(batch)));
         }
         for (int round = 0; round < 2; round++) {
             print("few groups, hashed", few, hashed);
-            print("few groups, sorted", few, sortedBuild::run);
+            print("few groups, sorted", few, (rows, out) -> sortedBuild.run(rows, Long.MAX_VALUE, out));
             print("late rows, hashed and left unordered", late, hashed);
-            print("late rows, sorted", late, sortedBuild::run);
-            print("merge of partials, sorted", partials, sortedMerge::run);
+            print("late rows, sorted", late, (rows, out) -> sortedBuild.run(rows, Long.MAX_VALUE, out));
+            print("merge of partials, sorted", partials, (rows, out) -> sortedMerge.run(rows, Long.MAX_VALUE, out));
         }
     }
 

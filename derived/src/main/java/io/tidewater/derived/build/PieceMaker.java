@@ -4,8 +4,10 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.piece.Expiry;
+import io.tidewater.derived.piece.HotStep;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.PieceWriter;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Makes one stage's pieces, from rows or from other pieces. Any thread may call, and calls block. */
 public final class PieceMaker {
     private static final long WORK_MILLIS = 600_000;
+
+    /** How much larger than in the log a step's rows may be once they are decoded. */
+    private static final int MAX_GROWTH = 4;
 
     private final long tableId;
     private final PieceKind kind;
@@ -54,11 +59,13 @@ public final class PieceMaker {
             return null;
         }
         try (HotRows hot = parts.hotTier().pin(tableId, wanted, kind.limits().liveStepBytes())) {
+            // Read after the pin, a leader's schema covers all its rows.
             TableDefinition table = table();
-            Input rows = hot.batches().isEmpty()
-                    ? null
-                    : new Input.TableRows(kind.inputColumns(table), hot.batches(), List.of());
-            return hot.covered().isEmpty() ? null : build(rows, hot.covered(), Floors.NO_TIME, table);
+            List<Column> columns = kind.inputColumns(table);
+            HotStep step =
+                    HotStep.first(hot, columns, MAX_GROWTH * kind.limits().liveStepBytes());
+            Input rows = step.batches().isEmpty() ? null : new Input.TableRows(columns, step.batches(), List.of());
+            return step.ranges().isEmpty() ? null : build(rows, step.ranges(), Floors.NO_TIME, table);
         } catch (TidewaterException e) {
             if (e.code().isTransient()) {
                 throw e;
@@ -94,7 +101,10 @@ public final class PieceMaker {
                 pieces.stream().filter(piece -> piece.rowCount() > 0).toList();
         try (PieceWriter out = writer(table, isForStore)) {
             if (!withRows.isEmpty()) {
+                withRows.forEach(piece -> piece.checkAgainAfter(0));
                 kind.merge(withRows, Expiry.of(kind.timeColumn(table), floorMicros), out, workDeadline());
+                // The new piece's checksums would vouch for any damage that came while they were read.
+                withRows.forEach(piece -> piece.checkAgainAfter(0));
             }
             Piece piece = out.finish(ranges, highestFloor, table.schema().lastFieldId());
             mergedBytes.add(piece.sizeBytes());

@@ -136,6 +136,13 @@ public final class Piece implements AutoCloseable {
         return body.read(block, fields);
     }
 
+    /** Checks all that has been read of a file once more, unless that was done within this time. Damage fails with UNAVAILABLE. */
+    public void checkAgainAfter(long nanos) {
+        if (body instanceof PieceFile file) {
+            file.checkAgainAfter(nanos);
+        }
+    }
+
     /** Each call checks them all. They are valid only while the caller holds its reference. */
     public Map<String, MemorySegment> sections() {
         return body instanceof PieceFile file ? file.sections() : Map.of();

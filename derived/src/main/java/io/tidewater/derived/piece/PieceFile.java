@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A piece's bytes in a mapped file. They are checked against their checksums when they are first read, a column at a time,
- * so that a search does not pay for the texts that it leaves alone.
+ * so that a search does not pay for the texts that it leaves alone. The disk may give other bytes later, so readers also
+ * {@linkplain #checkAgainAfter check them again}.
  *
  * <pre>
  * blocks: column batches, each at a multiple of 8
@@ -35,18 +36,27 @@ public final class PieceFile implements Piece.Body {
     static final int MAGIC = 'T' | 'W' << 8 | 'P' << 16 | 'C' << 24;
     static final int TRAILER_BYTES = 16;
 
+    /** Hears of bytes that fail their check, before the read fails with UNAVAILABLE. */
+    public interface DamageListener {
+        /** @param wereWhole whether they had passed it before */
+        void found(boolean wereWhole);
+    }
+
     private final MemorySegment bytes;
     private final Path file;
     private final Runnable free;
-    private final Runnable onDamage;
+    private final DamageListener onDamage;
     private final Piece.Footer footer;
 
     /** By block, the columns that have passed their check, with the header first. A lost update only repeats one. */
     private final boolean[][] verified;
 
+    private volatile boolean hasGivenSections;
     private volatile boolean damaged;
+    private long checkedNanos = System.nanoTime();
 
-    private PieceFile(MemorySegment bytes, Path file, Piece.@Nullable Footer known, Runnable free, Runnable onDamage) {
+    private PieceFile(
+            MemorySegment bytes, Path file, Piece.@Nullable Footer known, Runnable free, DamageListener onDamage) {
         this.bytes = bytes;
         this.file = file;
         this.free = free;
@@ -58,12 +68,11 @@ public final class PieceFile implements Piece.Body {
     }
 
     /**
-     * @param onDamage runs when some bytes fail their check, before the read fails with UNAVAILABLE
      * @param known the footer, if the caller has just written it
      * @param release runs once the file is no longer used, or cannot be read
      */
     @SuppressWarnings("MustBeClosedChecker") // The last reference closes the arena.
-    public static Piece map(Path file, Piece.@Nullable Footer known, Runnable release, Runnable onDamage) {
+    public static Piece map(Path file, Piece.@Nullable Footer known, Runnable release, DamageListener onDamage) {
         Arena arena = Arena.ofShared();
         Runnable free = () -> {
             arena.close();
@@ -82,23 +91,27 @@ public final class PieceFile implements Piece.Body {
     private Piece.Footer readFooter() {
         long trailer = bytes.byteSize() - TRAILER_BYTES;
         if (trailer < 0 || bytes.get(ColumnBatch.INT, trailer + 12) != MAGIC) {
-            throw damaged();
+            throw damaged(false);
         }
         if (bytes.get(ColumnBatch.INT, trailer + 8) != FORMAT_VERSION) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "A piece was written by a newer release");
         }
         int length = bytes.get(ColumnBatch.INT, trailer);
         if (length < 0 || length > trailer) {
-            throw damaged();
+            throw damaged(false);
         }
         MemorySegment encoded = bytes.asSlice(trailer - length, length);
         verify(encoded, bytes.get(ColumnBatch.INT, trailer + 4));
         return Records.fromBytes(encoded.toArray(ValueLayout.JAVA_BYTE), Piece.Footer.class);
     }
 
-    private TidewaterException damaged() {
+    private TidewaterException damaged(boolean wereWhole) {
         damaged = true;
-        onDamage.run();
+        onDamage.found(wereWhole);
+        return failure();
+    }
+
+    private static TidewaterException failure() {
         return new TidewaterException(ErrorCode.UNAVAILABLE, "A piece of a view or index is damaged");
     }
 
@@ -109,7 +122,7 @@ public final class PieceFile implements Piece.Body {
 
     private void verify(MemorySegment part, int expected) {
         if (checksum(part) != expected) {
-            throw damaged();
+            throw damaged(false);
         }
     }
 
@@ -134,15 +147,13 @@ public final class PieceFile implements Piece.Body {
     @Override
     public ColumnBatch read(int number, IntPredicate fields) {
         Piece.Block block = footer.blocks().get(number);
-        ColumnBatch batch = new ColumnBatch(bytes.asSlice(block.offset(), block.sizeBytes()));
+        ColumnBatch batch = batchOf(block);
         int[] checksums = block.checksums();
         boolean[] done = verified[number];
         for (int part = 0; part < checksums.length; part++) {
             if (!done[part] && (part == 0 || fields.test(batch.fieldId(part - 1)))) {
-                try {
-                    verify(part(batch, checksums.length - 1, part), checksums[part]);
-                } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
-                    throw damaged();
+                if (!isWhole(batch, checksums, part)) {
+                    throw damaged(false);
                 }
                 done[part] = true;
             }
@@ -150,13 +161,58 @@ public final class PieceFile implements Piece.Body {
         return batch;
     }
 
+    private static boolean isWhole(ColumnBatch batch, int[] checksums, int part) {
+        try {
+            return checksum(part(batch, checksums.length - 1, part)) == checksums[part];
+        } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    /** It does not wait for the next read of each part, since what was made of it may be kept with the piece. */
+    synchronized void checkAgainAfter(long nanos) {
+        long now = System.nanoTime();
+        if (damaged) {
+            throw failure();
+        }
+        if (now - checkedNanos >= nanos) {
+            if (!areReadPartsWhole()) {
+                throw damaged(true);
+            }
+            checkedNanos = now;
+        }
+    }
+
+    private boolean areReadPartsWhole() {
+        for (int number = 0; number < verified.length; number++) {
+            Piece.Block block = footer.blocks().get(number);
+            for (int part = 0; part < verified[number].length; part++) {
+                if (verified[number][part] && !isWhole(batchOf(block), block.checksums(), part)) {
+                    return false;
+                }
+            }
+        }
+        return !hasGivenSections
+                || footer.sections().values().stream()
+                        .allMatch(section -> checksum(bytesOf(section)) == section.checksum());
+    }
+
+    private ColumnBatch batchOf(Piece.Block block) {
+        return new ColumnBatch(bytes.asSlice(block.offset(), block.sizeBytes()));
+    }
+
+    private MemorySegment bytesOf(Piece.Section section) {
+        return bytes.asSlice(section.offset(), section.sizeBytes());
+    }
+
     Map<String, MemorySegment> sections() {
         Map<String, MemorySegment> slices = new HashMap<>();
         footer.sections().forEach((name, section) -> {
-            MemorySegment slice = bytes.asSlice(section.offset(), section.sizeBytes());
+            MemorySegment slice = bytesOf(section);
             verify(slice, section.checksum());
             slices.put(name, slice);
         });
+        hasGivenSections = true;
         return slices;
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.List;
@@ -17,7 +18,7 @@ public interface PieceKind {
     /**
      * Sizes that suit a kind's cost for each row.
      *
-     * @param liveStepBytes of hot rows in one piece
+     * @param liveStepBytes of hot rows in one piece, as the log holds them
      * @param backfillStepRows in one piece that is made from history
      * @param fullBytes the size that merges of saved pieces aim at
      * @param tailRows of hot rows that a node goes through for one read
@@ -38,6 +39,24 @@ public interface PieceKind {
         if (fieldId > table.schema().lastFieldId()) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a new column");
         }
+    }
+
+    /** A piece made under too narrow a type would keep a cut value for good. The wanted columns need not have them all. */
+    static void requireKnownTypes(ColumnBatch rows, List<Column> wanted) {
+        for (Column column : wanted) {
+            int index = rows.indexOf(column.fieldId());
+            if (index >= 0 && !rows.column(index).type().fitsIn(column.type())) {
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "This node has not yet heard of a wider column");
+            }
+        }
+    }
+
+    /**
+     * What one thread may hold of a piece in the making without a reservation. It may wait for the store meanwhile, and a
+     * reservation would then hold up seals.
+     */
+    static long unreservedBytes(MemoryPool memory) {
+        return memory.stepBytes() / 8;
     }
 
     Limits limits();

@@ -119,6 +119,9 @@ public final class PieceWriter implements AutoCloseable {
 
     /** Adds every row of another piece, which may have been made under an older schema. */
     public void addAll(Piece source) {
+        if (source.rowCount() > 0) {
+            PieceKind.requireKnownTypes(source.read(0), columns);
+        }
         if (source.rowCount() > 0 && source.read(0).columnCount() == columns.size() && hasOwnColumns(source.read(0))) {
             IntStream.range(0, source.blocks().size()).mapToObj(source::read).forEach(this::addInOrder);
             return;
@@ -173,7 +176,7 @@ public final class PieceWriter implements AutoCloseable {
         out.close();
         output = null;
         Path file = out.file;
-        return PieceFile.map(file, footer, () -> delete(file), () -> {});
+        return PieceFile.map(file, footer, () -> delete(file), _ -> {});
     }
 
     private void endBlock() {

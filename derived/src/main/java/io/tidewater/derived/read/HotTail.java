@@ -6,6 +6,8 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.node.Neighbours;
+import io.tidewater.derived.piece.HotStep;
+import io.tidewater.derived.piece.PieceKind;
 import io.tidewater.derived.piece.Selection;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.table.TableDefinition;
@@ -28,10 +30,15 @@ record HotTail(PositionRanges ranges, List<ColumnBatch> blocks, int lastFieldId)
         }
         TableDefinition table = stage.table();
         try (HotRows rows = parts.hotTier().pin(table.id(), few)) {
-            List<ColumnBatch> blocks = rows.batches().isEmpty()
+            long maxBytes = 2 * PieceKind.unreservedBytes(parts.node().memory());
+            HotStep step = HotStep.first(rows, stage.kind().inputColumns(table), maxBytes);
+            if (step.sizeBytes() > maxBytes) {
+                return NONE;
+            }
+            List<ColumnBatch> blocks = step.batches().isEmpty()
                     ? List.of()
-                    : stage.kind().select(rows.batches(), selection, table, deadline);
-            return new HotTail(rows.covered(), blocks, table.schema().lastFieldId());
+                    : stage.kind().select(step.batches(), selection, table, deadline);
+            return new HotTail(step.ranges(), blocks, table.schema().lastFieldId());
         } catch (TidewaterException _) {
             return NONE;
         }

@@ -212,7 +212,7 @@ final class PieceCursor implements AutoCloseable {
             }
         } else if (!unsaved.isEmpty()) {
             Cover.Part part = unsaved.remove();
-            scan = new PieceScan(part.piece(), 0, part.only(), picker, finder);
+            scan = scanOf(part.piece(), 0, part.only());
             isInsideUnsaved = true;
         } else if (savedDone < share.saved().size()) {
             beginSaved(share.saved().get(savedDone));
@@ -234,11 +234,16 @@ final class PieceCursor implements AutoCloseable {
                 ? null
                 : piece.ranges().intersect(PositionRanges.upTo(cut));
         if (only == null || (divisible && !only.isEmpty())) {
-            scan = new PieceScan(piece, savedDone == 0 ? share.firstBlock() : 0, only, picker, finder);
+            scan = scanOf(piece, savedDone == 0 ? share.firstBlock() : 0, only);
         } else {
             uncovered = uncovered.plus(only);
             endPiece();
         }
+    }
+
+    private PieceScan scanOf(Piece piece, int firstBlock, @Nullable PositionRanges only) {
+        piece.checkAgainAfter(parts.cache().verifyIntervalNanos());
+        return new PieceScan(piece, firstBlock, only, picker, finder);
     }
 
     private void endPiece() {

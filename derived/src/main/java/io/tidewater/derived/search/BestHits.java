@@ -99,7 +99,7 @@ final class BestHits implements Reduction {
     /** The bits of a score, which is never negative, are in its order. */
     private long rankOf(ColumnVector values, int row) {
         if (scorer != null) {
-            return Double.doubleToLongBits(scorer.score(values.textAt(row)));
+            return Double.doubleToLongBits(scorer.score(values.sliceAt(row)));
         }
         return ranking.descending() ? Bounds.valueAt(values, row) : ~Bounds.valueAt(values, row);
     }

@@ -1,22 +1,18 @@
 package io.tidewater.derived.search;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.lucene.index.Term;
-import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.PhraseQuery;
-import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.util.automaton.CharacterRunAutomaton;
-import org.apache.lucene.util.automaton.LevenshteinAutomata;
 
 /** A part of a search. Each kind says in two ways which texts it matches, and the two must agree exactly. */
 sealed interface Clause {
-    boolean matches(List<String> words);
+    /** @param isPresent whether the text has a leaf's words */
+    boolean matches(Predicate<Leaf> isPresent);
 
     Query toQuery(String field);
 
@@ -25,20 +21,16 @@ sealed interface Clause {
 
     /** A clause that matches a run of words. */
     sealed interface Leaf extends Clause {
-        boolean startsAt(List<String> words, int index);
+        /** Whether these words end with it. */
+        boolean ends(List<String> words);
 
         default int wordCount() {
             return 1;
         }
 
         @Override
-        default boolean matches(List<String> words) {
-            for (int index = 0; index < words.size(); index++) {
-                if (startsAt(words, index)) {
-                    return true;
-                }
-            }
-            return false;
+        default boolean matches(Predicate<Leaf> isPresent) {
+            return isPresent.test(this);
         }
 
         @Override
@@ -50,10 +42,10 @@ sealed interface Clause {
     /** One word, or several in a row. */
     record Phrase(List<String> wanted) implements Leaf {
         @Override
-        public boolean startsAt(List<String> words, int index) {
-            return words.get(index).equals(wanted.getFirst())
-                    && index + wanted.size() <= words.size()
-                    && words.subList(index, index + wanted.size()).equals(wanted);
+        public boolean ends(List<String> words) {
+            return words.getLast().equals(wanted.getLast())
+                    && wanted.size() <= words.size()
+                    && words.subList(words.size() - wanted.size(), words.size()).equals(wanted);
         }
 
         @Override
@@ -67,40 +59,33 @@ sealed interface Clause {
         }
     }
 
-    record Prefix(String start) implements Leaf {
+    /** Any one word of some kind. */
+    sealed interface Pattern extends Leaf {
         @Override
-        public boolean startsAt(List<String> words, int index) {
-            return words.get(index).startsWith(start);
+        default PatternQuery toQuery(String field) {
+            return new PatternQuery(field, this);
         }
+    }
 
+    record Prefix(String start) implements Pattern {
         @Override
-        public Query toQuery(String field) {
-            return new PrefixQuery(new Term(field, start));
+        public boolean ends(List<String> words) {
+            return words.getLast().startsWith(start);
         }
     }
 
     /** Lucene's own fuzzy query keeps only the 50 nearest terms, so its answer would depend on how rows fall into pieces. */
-    record Fuzzy(String word, Automaton near, CharacterRunAutomaton tester) implements Leaf {
-        static Fuzzy within(String word, int edits) {
-            Automaton near = new LevenshteinAutomata(word, true).toAutomaton(edits);
-            return new Fuzzy(word, near, new CharacterRunAutomaton(near));
-        }
-
+    record Fuzzy(Nearness nearness) implements Pattern {
         @Override
-        public boolean startsAt(List<String> words, int index) {
-            return tester.run(words.get(index));
-        }
-
-        @Override
-        public Query toQuery(String field) {
-            return new AutomatonQuery(new Term(field, word), near);
+        public boolean ends(List<String> words) {
+            return nearness.includes(words.getLast());
         }
     }
 
     record Not(Clause excluded) implements Clause {
         @Override
-        public boolean matches(List<String> words) {
-            return !excluded.matches(words);
+        public boolean matches(Predicate<Leaf> isPresent) {
+            return !excluded.matches(isPresent);
         }
 
         @Override
@@ -116,8 +101,8 @@ sealed interface Clause {
 
     record All(List<Clause> clauses) implements Clause {
         @Override
-        public boolean matches(List<String> words) {
-            return clauses.stream().allMatch(clause -> clause.matches(words));
+        public boolean matches(Predicate<Leaf> isPresent) {
+            return clauses.stream().allMatch(clause -> clause.matches(isPresent));
         }
 
         @Override
@@ -144,8 +129,8 @@ sealed interface Clause {
 
     record Any(List<Clause> clauses) implements Clause {
         @Override
-        public boolean matches(List<String> words) {
-            return clauses.stream().anyMatch(clause -> clause.matches(words));
+        public boolean matches(Predicate<Leaf> isPresent) {
+            return clauses.stream().anyMatch(clause -> clause.matches(isPresent));
         }
 
         @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one search on a node's pieces, and sums up or ranks its hits there if the query allows. */
 final class IndexFinder implements Finder {
     private final Selection selection;
+    private final int textFieldId;
     private final Search search;
     private final Query query;
     private final @Nullable Rollup rollup;
@@ -29,6 +30,7 @@ final class IndexFinder implements Finder {
         Selection.Sought sought = Objects.requireNonNull(selection.search());
         Searches.Ranking ranking = sought.ranking();
         this.selection = selection;
+        this.textFieldId = textFieldId;
         this.search = new Search(sought.query(), stemming);
         this.query = search.toQuery(Split.FIELD);
         this.rollup = sought.rollup();
@@ -40,7 +42,8 @@ final class IndexFinder implements Finder {
     public Candidates find(Piece piece) {
         Split split = Split.of(piece);
         Candidates hits = split.find(query);
-        return best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
+        Candidates indexed = best != null && ranksByScore ? new ScoreCeilings(split, search, hits, best) : hits;
+        return new LongTexts(piece, textFieldId, search, indexed);
     }
 
     @Override

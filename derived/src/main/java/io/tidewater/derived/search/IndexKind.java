@@ -16,6 +16,8 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.Steps;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.IndexDefinition;
 import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
@@ -35,18 +37,28 @@ import org.jspecify.annotations.Nullable;
 public final class IndexKind implements PieceKind {
     private static final Limits LIMITS = new Limits(8 << 20, 200_000, 128 << 20, 8_192, 64);
 
+    /** Only a single row makes a larger step, and packing it takes {@link #COPIES} of it. */
+    private static final long STEP_BYTES = 1 << 20;
+
+    private static final int COPIES = 4;
+
+    /** Each row with a text may be a run of its own. */
+    private static final int RUN_BYTES = 24;
+
     private final Engine engine;
+    private final MemoryPool memory;
     private final int textFieldId;
     private final Stemming stemming;
 
-    private IndexKind(Engine engine, IndexDefinition index) {
+    private IndexKind(Engine engine, MemoryPool memory, IndexDefinition index) {
+        this.memory = memory;
         this.engine = engine;
         this.textFieldId = index.fieldId();
         this.stemming = index.stemming();
     }
 
-    public static Binding bind(IndexDefinition index, Engine engine) {
-        return new Binding(index.id(), storageId(index), index.stageName(), new IndexKind(engine, index));
+    public static Binding bind(IndexDefinition index, Engine engine, MemoryPool memory) {
+        return new Binding(index.id(), storageId(index), index.stageName(), new IndexKind(engine, memory, index));
     }
 
     public static long storageId(IndexDefinition index) {
@@ -87,11 +99,16 @@ public final class IndexKind implements PieceKind {
     public void build(Input rows, TableDefinition table, PieceWriter out, Deadline deadline) throws IOException {
         List<Column> columns = inputColumns(table);
         int textIndex = textIndex(columns);
-        try (SplitWriter split = new SplitWriter(out, stemming)) {
+        try (SplitWriter split = new SplitWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
             if (rows instanceof Input.TableRows live && live.files().isEmpty()) {
-                for (ColumnBatch batch : pack(rowsWhere(live.hot(), table, (_, _) -> true), columns)) {
-                    out.addInOrder(batch);
-                    split.add(batch.column(textIndex));
+                for (Steps.Step step : Steps.cut(live.hot(), columns, RUN_BYTES, STEP_BYTES)) {
+                    try (MemoryPool.Reservation _ =
+                            step.sizeBytes() > STEP_BYTES ? memory.forBackground(COPIES * step.sizeBytes()) : null) {
+                        for (ColumnBatch batch : pack(step.batches(), table, (_, _) -> true)) {
+                            out.addInOrder(batch);
+                            split.add(batch.column(textIndex));
+                        }
+                    }
                 }
             } else {
                 String sql = "SELECT * FROM raw WHERE %s IS NOT NULL"
@@ -119,6 +136,7 @@ public final class IndexKind implements PieceKind {
             for (int column = 0; column < hot.batch().columnCount(); column++) {
                 PieceKind.requireKnownField(hot.batch().fieldId(column), table);
             }
+            PieceKind.requireKnownTypes(hot.batch(), table.schema().columns());
             int index = hot.batch().indexOf(textFieldId);
             ColumnVector texts = index < 0 ? null : hot.batch().column(index);
             for (int from = hot.fromRow(), to; texts != null && from < hot.toRow(); from = to + 1) {
@@ -134,10 +152,12 @@ public final class IndexKind implements PieceKind {
         return runs;
     }
 
-    private static List<ColumnBatch> pack(List<HotBatch> rows, List<Column> columns) {
+    private List<ColumnBatch> pack(
+            List<HotBatch> rows, TableDefinition table, BiPredicate<ColumnVector, Integer> test) {
+        List<Column> columns = inputColumns(table);
         List<ColumnBatch> batches = new ArrayList<>();
         RowFilter packer = new RowFilter(columns, List.of(), columns, batches::add);
-        packer.addAll(rows, () -> {});
+        packer.addAll(rowsWhere(rows, table, test), () -> {});
         packer.flush();
         return batches;
     }
@@ -145,7 +165,7 @@ public final class IndexKind implements PieceKind {
     /** Expired rows stay until their whole piece has expired, which keeps rows and documents in step. */
     @Override
     public void merge(List<Piece> pieces, Expiry expiry, PieceWriter out, Deadline deadline) throws IOException {
-        try (SplitWriter split = new SplitWriter(out, stemming)) {
+        try (SplitWriter split = new SplitWriter(out, stemming, PieceKind.unreservedBytes(memory))) {
             for (Piece piece : pieces) {
                 out.addAll(piece);
                 if (piece.isStorable()) {
@@ -178,6 +198,6 @@ public final class IndexKind implements PieceKind {
     public List<ColumnBatch> select(
             List<HotBatch> rows, Selection selection, TableDefinition table, Deadline deadline) {
         Search search = new Search(Objects.requireNonNull(selection.search()).query(), stemming);
-        return pack(rowsWhere(rows, table, (texts, row) -> search.matches(texts.textAt(row))), inputColumns(table));
+        return pack(rows, table, (texts, row) -> search.matches(texts.sliceAt(row)));
     }
 }

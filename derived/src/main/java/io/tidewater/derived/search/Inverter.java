@@ -54,22 +54,33 @@ final class Inverter {
         byte[] folded = new byte[256];
         Arrays.fill(folded, 0x80, 256, (byte) -1);
         for (char character = 0; character < 0x80; character++) {
-            List<String> word = Words.of(String.valueOf(character), Stemming.NONE);
+            List<String> word = Words.of(String.valueOf(character), Stemming.NONE, 1);
             folded[character] = word.isEmpty() ? 0 : (byte) word.getFirst().charAt(0);
         }
         return folded;
     }
 
-    int wordCount() {
-        return wordCount;
+    /** About the most heap that it takes, also while it finishes. */
+    long sizeBytes() {
+        return 16L * wordCount + 28L * heads.length + 2L * termBytes.length + 12L * textCount;
     }
 
     boolean isEmpty() {
         return textCount == 0;
     }
 
-    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII, and stems, need {@link Words}. */
     void add(MemorySegment utf8) {
+        if (LongTexts.includes(utf8)) {
+            addWord(LongTexts.TERM);
+        } else {
+            addRuns(utf8);
+        }
+        textStarts = ArrayUtil.grow(textStarts, textCount + 2);
+        textStarts[++textCount] = wordCount;
+    }
+
+    /** No word reaches across an ASCII sign or space, so only the runs that go beyond ASCII, and stems, need {@link Words}. */
+    private void addRuns(MemorySegment utf8) {
         int length = Math.toIntExact(utf8.byteSize());
         text = ArrayUtil.growNoCopy(text, length + Long.BYTES);
         byte[] bytes = text;
@@ -85,7 +96,7 @@ final class Inverter {
                 seen = -1;
             } else {
                 if (seen < 0 || stems) {
-                    addWords(new String(bytes, start, at - start, StandardCharsets.UTF_8));
+                    addWords(MemorySegment.ofArray(bytes).asSlice(start, at - start));
                 } else if (at > start) {
                     addWord(bytes, start, Math.min(at - start, Words.MAX_LENGTH));
                 }
@@ -93,15 +104,17 @@ final class Inverter {
                 seen = 0;
             }
         }
-        textStarts = ArrayUtil.grow(textStarts, textCount + 2);
-        textStarts[++textCount] = wordCount;
     }
 
-    private void addWords(String run) {
+    private void addWords(MemorySegment run) {
         for (words.reset(run); words.next(); ) {
-            byte[] word = words.word().getBytes(StandardCharsets.UTF_8);
-            addWord(Arrays.copyOf(word, word.length + Long.BYTES), 0, word.length);
+            addWord(words.word());
         }
+    }
+
+    private void addWord(String word) {
+        byte[] bytes = word.getBytes(StandardCharsets.UTF_8);
+        addWord(Arrays.copyOf(bytes, bytes.length + Long.BYTES), 0, bytes.length);
     }
 
     private void addWord(byte[] bytes, int start, int length) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * read. A ceiling is added up just as a score is, so rounding cannot put it below one.
  */
 final class ScoreCeilings implements Candidates {
+    /** Each pattern takes a byte for each document. Those beyond this count as frequent everywhere. */
+    private static final long MAX_COUNTED_BYTES = 4 << 20;
+
     /** How often a term is in a document, or more. The documents never fall from call to call. */
     private interface Counter {
         int atMost(int document) throws IOException;
@@ -26,6 +29,7 @@ final class ScoreCeilings implements Candidates {
     private final Candidates hits;
     private final BestHits best;
     private Counter @Nullable [] counters;
+    private long countedBytes;
 
     ScoreCeilings(Split split, Search search, Candidates hits, BestHits best) {
         this.split = split;
@@ -65,9 +69,10 @@ final class ScoreCeilings implements Candidates {
             counters = new Counter[leaves.size()];
             for (int index = 0; index < counters.length; index++) {
                 Clause.Leaf leaf = leaves.get(index);
-                counters[index] = leaf instanceof Clause.Phrase(List<String> words)
-                        ? rarestOf(words)
-                        : sumOf((MultiTermQuery) leaf.toQuery(Split.FIELD));
+                counters[index] = switch (leaf) {
+                    case Clause.Phrase(List<String> words) -> rarestOf(words);
+                    case Clause.Pattern pattern -> sumOf(pattern.toQuery(Split.FIELD));
+                };
             }
         }
         return counters;
@@ -92,6 +97,10 @@ final class ScoreCeilings implements Candidates {
     }
 
     private Counter sumOf(MultiTermQuery query) throws IOException {
+        countedBytes += split.segment().maxDoc();
+        if (countedBytes > MAX_COUNTED_BYTES) {
+            return _ -> Integer.MAX_VALUE;
+        }
         byte[] counts = new byte[split.segment().maxDoc()];
         Terms terms = split.segment().terms(Split.FIELD);
         TermsEnum matching = terms == null ? TermsEnum.EMPTY : query.getTermsEnum(terms);

@@ -1,7 +1,10 @@
 package io.tidewater.derived.search;
 
 import io.tidewater.spi.table.Stemming;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.lucene.search.Query;
 
 /** A parsed search. It never changes, so any thread may use it. */
@@ -16,11 +19,21 @@ final class Search {
     private final Clause clause;
     private final List<Clause.Leaf> sought;
 
+    /** The sought terms, and then those that must be absent. */
+    private final List<Clause.Leaf> leaves;
+
+    private final int longestLeaf;
+
+    /** @param hits by leaf, how often the text has it */
+    private record Tally(int[] hits, int wordCount) {}
+
     /** Fails with INVALID_SQL if the search is malformed. */
     Search(String text, Stemming stemming) {
         this.stemming = stemming;
         clause = SearchParser.parse(text, stemming);
         sought = clause.leaves(true).toList();
+        leaves = Stream.concat(sought.stream(), clause.leaves(false)).toList();
+        longestLeaf = leaves.stream().mapToInt(Clause.Leaf::wordCount).max().orElseThrow();
     }
 
     Query toQuery(String field) {
@@ -32,26 +45,43 @@ final class Search {
         return sought;
     }
 
-    boolean matches(String text) {
-        return clause.matches(Words.of(text, stemming));
+    boolean matches(MemorySegment text) {
+        return matches(tally(text));
+    }
+
+    private boolean matches(Tally tally) {
+        return clause.matches(leaf -> tally.hits[leaves.indexOf(leaf)] > 0);
+    }
+
+    /** It keeps only the last few words, since a text may have millions. */
+    private Tally tally(MemorySegment text) {
+        int[] hits = new int[leaves.size()];
+        int wordCount = 0;
+        List<String> last = new ArrayList<>();
+        for (Words words = new Words(stemming).reset(text); words.next(); wordCount++) {
+            if (last.size() == 2 * longestLeaf) {
+                last.subList(0, longestLeaf).clear();
+            }
+            last.add(words.word());
+            for (int leaf = 0; leaf < hits.length; leaf++) {
+                hits[leaf] += leaves.get(leaf).ends(last) ? 1 : 0;
+            }
+        }
+        return new Tally(hits, wordCount);
     }
 
     /**
      * BM25 without figures from other rows: with them, a cut that is read again after a merge would come out in another
      * order. A phrase weighs as much as its words, and a text that does not match gets 0.
      */
-    double score(String text) {
-        List<String> words = Words.of(text, stemming);
-        if (!clause.matches(words)) {
+    double score(MemorySegment text) {
+        Tally tally = tally(text);
+        if (!matches(tally)) {
             return 0;
         }
         double score = 0;
-        for (Clause.Leaf leaf : sought) {
-            int hits = 0;
-            for (int index = 0; index < words.size(); index++) {
-                hits += leaf.startsAt(words, index) ? 1 : 0;
-            }
-            score += scoreOf(leaf, hits, words.size());
+        for (int leaf = 0; leaf < sought.size(); leaf++) {
+            score += scoreOf(sought.get(leaf), tally.hits[leaf], tally.wordCount);
         }
         return score;
     }

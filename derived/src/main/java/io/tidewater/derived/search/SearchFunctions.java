@@ -6,23 +6,37 @@ import io.tidewater.scan.engine.ScalarFunction;
 import io.tidewater.spi.table.Stemming;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** The SQL functions of a text, a search and perhaps a stemming. They need no index, and give NULL if an argument is NULL. */
 public final class SearchFunctions implements ScalarFunction.Library {
+    private interface Body {
+        Object apply(Search search, ColumnVector texts, int row);
+    }
+
     @Override
     public List<ScalarFunction> functions() {
         return Stream.of(2, 3)
                 .flatMap(arity -> Stream.of(
-                        function("matches", arity, ColumnType.BOOLEAN, Search::matches),
-                        function("score", arity, ColumnType.DOUBLE, Search::score),
-                        function("snippet", arity, ColumnType.TEXT, Search::snippet)))
+                        function(
+                                "matches",
+                                arity,
+                                ColumnType.BOOLEAN,
+                                (search, texts, row) -> search.matches(texts.sliceAt(row))),
+                        function(
+                                "score",
+                                arity,
+                                ColumnType.DOUBLE,
+                                (search, texts, row) -> search.score(texts.sliceAt(row))),
+                        function(
+                                "snippet",
+                                arity,
+                                ColumnType.TEXT,
+                                (search, texts, row) -> search.snippet(texts.textAt(row)))))
                 .toList();
     }
 
-    private static ScalarFunction function(
-            String name, int arity, ColumnType result, BiFunction<Search, String, Object> body) {
+    private static ScalarFunction function(String name, int arity, ColumnType result, Body body) {
         return new ScalarFunction(name, Collections.nCopies(arity, ColumnType.TEXT), result, (arguments, results) -> {
             ColumnVector texts = arguments.column(0);
             ColumnVector searches = arguments.column(1);
@@ -42,7 +56,7 @@ public final class SearchFunctions implements ScalarFunction.Library {
                             stemmings == null ? Stemming.NONE : Stemming.named(stemmings.textAt(row)));
                     parsedRow = row;
                 }
-                results.add(texts.isNull(row) ? null : body.apply(search, texts.textAt(row)));
+                results.add(texts.isNull(row) ? null : body.apply(search, texts, row));
             }
         });
     }

@@ -125,14 +125,14 @@ final class SearchParser {
         return switch (term.substring(modifier.start())) {
             case "*" -> new Clause.Prefix(word);
             case "~0" -> new Clause.Phrase(words);
-            case "~1" -> Clause.Fuzzy.within(word, 1);
-            case "~", "~2" -> Clause.Fuzzy.within(word, MAX_EDITS);
+            case "~1" -> new Clause.Fuzzy(new Nearness(word, 1));
+            case "~", "~2" -> new Clause.Fuzzy(new Nearness(word, MAX_EDITS));
             default -> throw malformed(modifierAt, "a word can only end in *, ~, ~0, ~1 or ~2");
         };
     }
 
     private List<String> words(int from, int to) {
-        List<String> words = Words.of(text.substring(from, to), stemming);
+        List<String> words = Words.of(text.substring(from, to), stemming, MAX_WORDS + 1);
         wordCount += words.size();
         if (words.isEmpty()) {
             throw malformed(from, "expected a letter or a digit");

@@ -17,15 +17,13 @@ final class Snippet {
     static String of(String text, Stemming stemming, List<Clause.Leaf> sought) {
         List<String> words = new ArrayList<>();
         List<Span> spans = new ArrayList<>();
+        BitSet hits = new BitSet();
         for (Words cursor = new Words(stemming).reset(text); cursor.next(); ) {
             words.add(cursor.word());
             spans.add(new Span(cursor.start(), cursor.end()));
-        }
-        BitSet hits = new BitSet();
-        for (Clause.Leaf leaf : sought) {
-            for (int index = 0; index < words.size(); index++) {
-                if (leaf.startsAt(words, index)) {
-                    hits.set(index, index + leaf.wordCount());
+            for (Clause.Leaf leaf : sought) {
+                if (leaf.ends(words)) {
+                    hits.set(words.size() - leaf.wordCount(), words.size());
                 }
             }
         }

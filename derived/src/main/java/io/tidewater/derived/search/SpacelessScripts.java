@@ -37,13 +37,6 @@ final class SpacelessScripts {
                     plainForm(character).codePoints().anyMatch(part -> standsAlone(part) || isKanaBlock(part)))
             .collect(Collectors.toUnmodifiableMap(character -> character, SpacelessScripts::plainForm));
 
-    /** @param origins by index in {@code text}, and for its end, the index in the original; null if they are the same */
-    record Respelled(String text, int @Nullable [] origins) {
-        int origin(int index) {
-            return origins == null ? index : origins[index];
-        }
-    }
-
     private SpacelessScripts() {}
 
     /** Unicode gives no one script to the long-vowel mark ー and its like, since both kinds of kana use them. */
@@ -54,27 +47,9 @@ final class SpacelessScripts {
                                 && (isKanaBlock(character) || SCRIPTS.contains(UnicodeScript.of(character)))));
     }
 
-    /** Puts the plain characters for each compatibility form. */
-    static Respelled respell(String text) {
-        int at = 0;
-        while (at < text.length() && (text.charAt(at) < FIRST || !PLAIN_FORMS.containsKey(text.codePointAt(at)))) {
-            at++;
-        }
-        if (at == text.length()) {
-            return new Respelled(text, null);
-        }
-        StringBuilder plain = new StringBuilder();
-        IntStream.Builder origins = IntStream.builder().add(0);
-        for (int end = 0; end < text.length(); ) {
-            int character = text.codePointAt(end);
-            end += Character.charCount(character);
-            String form = PLAIN_FORMS.getOrDefault(character, Character.toString(character));
-            plain.append(form);
-            for (int part = 0; part < form.length(); part++) {
-                origins.add(end);
-            }
-        }
-        return new Respelled(plain.toString(), origins.build().toArray());
+    /** The plain characters for a compatibility form, or null for any other character. */
+    static @Nullable String respell(int character) {
+        return character < FIRST ? null : PLAIN_FORMS.get(character);
     }
 
     /** The free-standing voicing marks decompose into a space and a mark, and the mark belongs to the kana before them. */

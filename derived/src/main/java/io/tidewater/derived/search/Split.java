@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -15,7 +16,6 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The index inside a piece: one Lucene segment, whose document numbers are the piece's row numbers. A small piece that is
@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 final class Split implements Closeable {
     static final String FIELD = "text";
 
-    /** The section with each row's number of words. Pieces of release 0.1.0 lack it, and their rows have 0 after a merge. */
+    /** The section with each row's number of words. */
     static final String LENGTHS = "lengths";
 
     private final Closeable opened;
     private final LeafReader segment;
-    private final @Nullable MemorySegment lengths;
+    private final MemorySegment lengths;
     private final IndexSearcher searcher;
 
-    private Split(Closeable opened, LeafReader segment, @Nullable MemorySegment lengths) {
+    private Split(Closeable opened, LeafReader segment, MemorySegment lengths) {
         this.opened = opened;
         this.segment = segment;
         this.lengths = lengths;
@@ -51,7 +51,7 @@ final class Split implements Closeable {
 
     private static Split open(Piece piece) {
         Map<String, MemorySegment> sections = piece.sections();
-        MemorySegment lengths = sections.remove(LENGTHS);
+        MemorySegment lengths = Objects.requireNonNull(sections.remove(LENGTHS));
         try {
             DirectoryReader reader = DirectoryReader.open(new SectionDirectory(sections));
             if (reader.leaves().size() != 1 || reader.maxDoc() != piece.rowCount()) {
@@ -70,7 +70,7 @@ final class Split implements Closeable {
 
     /** The number of words in a row's text, or fewer. */
     int leastLength(int row) {
-        return lengths == null ? 0 : lengths.getAtIndex(ColumnBatch.INT, row);
+        return lengths.getAtIndex(ColumnBatch.INT, row);
     }
 
     Candidates find(Query query) {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -35,22 +36,22 @@ final class SplitWriter implements Closeable {
     /** Lucene's work for each segment and each term only pays for itself beyond this. */
     private static final long MAX_UNWRITTEN_BYTES = 2 << 20;
 
-    /** Each takes 12 bytes of heap until it is written. */
-    private static final int MAX_WAITING_WORDS = 8_000_000;
-
-    private static final long MAX_HEAP_BYTES = 32 << 20;
-
     private final PieceWriter out;
     private final List<CodecReader> waiting = new ArrayList<>();
     private final BatchBuilder lengths = new BatchBuilder(List.of(new Column(0, "", ColumnType.INTEGER, false)));
     private final Stemming stemming;
+    private final long maxHeapBytes;
     private Inverter inverter;
-    private long waitingWords;
+    private long waitingBytes;
     private @Nullable Path folder;
     private @Nullable IndexWriter writer;
 
-    /** @param out the piece, to which the caller adds the rows themselves */
-    SplitWriter(PieceWriter out, Stemming stemming) {
+    /**
+     * @param out the piece, to which the caller adds the rows themselves
+     * @param maxHeapBytes beyond this, the words so far go to the disk
+     */
+    SplitWriter(PieceWriter out, Stemming stemming, long maxHeapBytes) {
+        this.maxHeapBytes = maxHeapBytes;
         this.out = out;
         this.stemming = stemming;
         this.inverter = new Inverter(stemming);
@@ -60,7 +61,7 @@ final class SplitWriter implements Closeable {
     void add(ColumnVector texts) throws IOException {
         for (int row = 0; row < texts.rowCount(); row++) {
             inverter.add(texts.sliceAt(row));
-            if (waitingWords + inverter.wordCount() >= MAX_WAITING_WORDS) {
+            if (waitingBytes + inverter.sizeBytes() >= maxHeapBytes) {
                 write(false);
             }
         }
@@ -81,7 +82,7 @@ final class SplitWriter implements Closeable {
 
     private void endInversion() throws IOException {
         if (!inverter.isEmpty()) {
-            waitingWords += inverter.wordCount();
+            waitingBytes += inverter.sizeBytes();
             Inversion inversion = inverter.finish();
             inverter = new Inverter(stemming);
             add(Split.of(inversion), SlowCodecReaderWrapper.wrap(inversion));
@@ -91,7 +92,7 @@ final class SplitWriter implements Closeable {
     private IndexWriter write(boolean isLast) throws IOException {
         endInversion();
         if (writer == null) {
-            folder = isLast && out.sizeBytes() <= MAX_HEAP_BYTES ? null : out.scratchPath();
+            folder = isLast && out.sizeBytes() <= maxHeapBytes ? null : out.scratchPath();
             // This policy merges only neighbours, which keeps the documents' numbers.
             LogDocMergePolicy inOrder = new LogDocMergePolicy();
             inOrder.setNoCFSRatio(0);
@@ -106,7 +107,7 @@ final class SplitWriter implements Closeable {
             writer.addIndexes(waiting.toArray(CodecReader[]::new));
         }
         waiting.clear();
-        waitingWords = 0;
+        waitingBytes = 0;
         return writer;
     }
 
@@ -135,8 +136,10 @@ final class SplitWriter implements Closeable {
         index.commit();
         index.close();
         for (String name : index.getDirectory().listAll()) {
-            try (IndexInput file = index.getDirectory().openInput(name, IOContext.READONCE)) {
+            try (IndexInput file = index.getDirectory().openInput(name, IOContext.DEFAULT)) {
                 out.addSection(name, stream -> new OutputStreamDataOutput(stream).copyBytes(file, file.length()));
+                // The section's own checksum would vouch for whatever the disk gave back.
+                CodecUtil.checksumEntireFile(file);
             }
         }
         ColumnVector all = lengths.build().column(0);

@@ -1,6 +1,8 @@
 package io.tidewater.derived.search;
 
 import io.tidewater.spi.table.Stemming;
+import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,16 +15,20 @@ import org.tartarus.snowball.ext.EnglishStemmer;
 
 /**
  * Steps through the words of a text, with case and accents folded away. A word is a run of letters and digits. In scripts
- * that are written without spaces each character is a word, so a search for several of them is a phrase.
+ * that are written without spaces each character is a word, so a search for several of them is a phrase. Its memory does not
+ * grow with the text.
  *
  * <p>Stored indexes hold these words, so a change to the rules must raise {@link #RULES_VERSION}. One thread uses an instance.
  */
 final class Words {
-    /** Part of an index's storage ID, so that pieces with words under other rules are made again. It was 0 before 0.3.0. */
-    static final long RULES_VERSION = 1;
+    /** Part of an index's storage ID, so that pieces under other rules are made again. */
+    static final long RULES_VERSION = 2;
 
     /** A longer word is compared by its start alone. */
     static final int MAX_LENGTH = 255;
+
+    /** Only so much of a word is folded, which can make it 18 times longer. It leaves each letter room for several accents. */
+    private static final int MAX_SPELLED_LENGTH = 8 * MAX_LENGTH;
 
     /** Accents, Hebrew and Arabic vowel points, and variation selectors. Other marks spell the word, as in Devanagari. */
     private static final Pattern ACCENTS = Pattern.compile(
@@ -33,13 +39,13 @@ final class Words {
     /** By hash, a word that was folded lately, which takes a microsecond or two. A race between threads only repeats that. */
     private static final @Nullable Folding[] RECENT = new Folding[1 << 14];
 
-    private final char[] folded = new char[MAX_LENGTH];
+    private static final int MAX_RECENT_LENGTH = 32;
+
+    private final PlainCharacters characters = new PlainCharacters();
+    private final StringBuilder spelled = new StringBuilder();
     private final @Nullable SnowballStemmer stemmer;
-    private SpacelessScripts.Respelled source = SpacelessScripts.respell("");
-    private String text = "";
-    private int length;
+    private String folded = "";
     private int start;
-    private int end;
 
     Words(Stemming stemming) {
         stemmer = switch (stemming) {
@@ -48,66 +54,73 @@ final class Words {
         };
     }
 
-    static List<String> of(String text, Stemming stemming) {
-        List<String> all = new ArrayList<>();
-        for (Words words = new Words(stemming).reset(text); words.next(); ) {
-            all.add(words.word());
+    /** The first words of a text. */
+    static List<String> of(String text, Stemming stemming, int maxCount) {
+        List<String> first = new ArrayList<>();
+        for (Words words = new Words(stemming).reset(text); first.size() < maxCount && words.next(); ) {
+            first.add(words.word());
         }
-        return all;
+        return first;
     }
 
-    Words reset(String newText) {
-        source = SpacelessScripts.respell(newText);
-        text = source.text();
-        end = 0;
+    static MemorySegment utf8(String text) {
+        return MemorySegment.ofArray(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    Words reset(String text) {
+        return reset(utf8(text));
+    }
+
+    Words reset(MemorySegment utf8) {
+        characters.reset(utf8);
         return this;
     }
 
     /** Moves to the next word, or returns false. */
     boolean next() {
-        while (end < text.length()) {
-            start = end;
-            length = 0;
-            for (; end < text.length() && isAsciiLetterOrDigit(text.charAt(end)); end++) {
-                if (length < MAX_LENGTH) {
-                    // This bit makes a letter small, and digits have it already.
-                    folded[length++] = (char) (text.charAt(end) | 0x20);
-                }
+        while (characters.current() != PlainCharacters.END) {
+            start = characters.offset();
+            boolean isAscii = spell();
+            if (spelled.isEmpty()) {
+                characters.advance();
+                continue;
             }
-            if (end < text.length() && text.charAt(end) >= 0x80) {
-                readBeyondAscii();
-            }
-            if (length > 0) {
+            folded = cut(isAscii ? spelled.toString().toLowerCase(Locale.ROOT) : fold(spelled.toString()));
+            if (!folded.isEmpty()) {
                 return true;
-            }
-            if (end == start) {
-                end += Character.charCount(text.codePointAt(end));
             }
         }
         return false;
     }
 
-    private void readBeyondAscii() {
+    /** Passes the word that starts here, if one does, and returns whether it is all ASCII. */
+    private boolean spell() {
+        spelled.setLength(0);
         boolean alone = false;
-        while (end < text.length()) {
-            int character = text.codePointAt(end);
+        int allBits = 0;
+        for (int character; (character = characters.current()) != PlainCharacters.END; characters.advance()) {
             boolean standsAlone = SpacelessScripts.standsAlone(character);
             if (standsAlone || Character.isLetterOrDigit(character)) {
-                if (end > start && (alone || standsAlone)) {
+                if (!spelled.isEmpty() && (alone || standsAlone)) {
                     break;
                 }
                 alone = standsAlone;
-            } else if (end == start || !isMark(character)) {
+            } else if (spelled.isEmpty() || !isMark(character)) {
                 break;
             }
-            end += Character.charCount(character);
+            if (spelled.length() < MAX_SPELLED_LENGTH) {
+                spelled.appendCodePoint(character);
+                allBits |= character;
+            }
         }
-        String word = fold(text.substring(start, end));
-        length = Math.min(word.length(), MAX_LENGTH);
-        if (length < word.length() && Character.isHighSurrogate(word.charAt(length - 1))) {
-            length--;
-        }
-        word.getChars(0, length, folded, 0);
+        return allBits < 0x80;
+    }
+
+    private static String cut(String word) {
+        return word.length() <= MAX_LENGTH
+                ? word
+                : word.substring(
+                        0, Character.isHighSurrogate(word.charAt(MAX_LENGTH - 1)) ? MAX_LENGTH - 1 : MAX_LENGTH);
     }
 
     private static String fold(String word) {
@@ -115,7 +128,7 @@ final class Words {
         Folding known = RECENT[slot];
         if (known == null || !known.word.equals(word)) {
             known = new Folding(word, foldAfresh(word));
-            RECENT[slot] = word.length() <= MAX_LENGTH ? known : null;
+            RECENT[slot] = Math.max(word.length(), known.folded.length()) <= MAX_RECENT_LENGTH ? known : null;
         }
         return known.folded;
     }
@@ -135,31 +148,26 @@ final class Words {
         return Normalizer.normalize(small, Normalizer.Form.NFC);
     }
 
-    private static boolean isAsciiLetterOrDigit(char character) {
-        return (char) ((character | 0x20) - 'a') < 26 || (char) (character - '0') < 10;
-    }
-
     private static boolean isMark(int character) {
         int type = Character.getType(character);
         return type == Character.NON_SPACING_MARK || type == Character.COMBINING_SPACING_MARK;
     }
 
     String word() {
-        String word = new String(folded, 0, length);
         if (stemmer == null) {
-            return word;
+            return folded;
         }
-        stemmer.setCurrent(word);
+        stemmer.setCurrent(folded);
         stemmer.stem();
         return stemmer.getCurrent();
     }
 
-    /** Where the word starts in the text. */
+    /** Where the word starts in the text, as an index of a {@link String}. */
     int start() {
-        return source.origin(start);
+        return start;
     }
 
     int end() {
-        return source.origin(end);
+        return characters.offset();
     }
 }

@@ -39,6 +39,7 @@ public final class Manifests implements AutoCloseable {
 
     private static final long COMMIT_MILLIS = 20_000;
     private static final long LOAD_MILLIS = 2_000;
+    private static final long MAX_READ_MILLIS = 120_000;
     private static final int MAX_WAITING_EDITS = 4_096;
 
     private record Stored(Manifest manifest, @Nullable String etag) {}
@@ -55,6 +56,9 @@ public final class Manifests implements AutoCloseable {
     private final Consumer<Manifest> committed;
     private final BlockingQueue<Waiting> waiting = new ArrayBlockingQueue<>(MAX_WAITING_EDITS);
     private final Task committing;
+
+    /** Short at first, since the committer may answer sooner than the store. It grows until a slow store can meet it. */
+    private volatile long readMillis = LOAD_MILLIS;
 
     /** What this node last wrote. Only {@link #committing} uses it. */
     private @Nullable Stored written;
@@ -82,8 +86,17 @@ public final class Manifests implements AutoCloseable {
                 // It has just started, or is about to be replaced.
             }
         }
-        Deadline deadline = Deadline.afterMillis(LOAD_MILLIS);
-        return store.isKnownDown() ? knownBy(self, deadline) : log.learn(ManifestLog.News.of(read(deadline).manifest));
+        Deadline deadline = Deadline.afterMillis(readMillis);
+        if (store.isKnownDown()) {
+            return knownBy(self, deadline);
+        }
+        try {
+            return log.learn(ManifestLog.News.of(read(deadline).manifest));
+        } finally {
+            if (deadline.hasPassed()) {
+                readMillis = Math.min(2 * readMillis, MAX_READ_MILLIS);
+            }
+        }
     }
 
     /** It never waits for the store. */

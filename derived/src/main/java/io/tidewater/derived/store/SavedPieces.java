@@ -88,8 +88,8 @@ public final class SavedPieces implements AutoCloseable {
                     ErrorCode.NOT_FOUND, "The store's copy of %s is damaged".formatted(entry.key()));
         }
         FileCache.Lease lease = cache.open(entry.key(), entry.sizeBytes(), deadline);
-        Piece piece = PieceFile.map(lease.path(), null, lease::close, () -> {
-            if (lease.fetchedBytes() > 0) {
+        Piece piece = PieceFile.map(lease.path(), null, lease::close, wereWhole -> {
+            if (!wereWhole && lease.fetchedBytes() > 0) {
                 damagedInStore.add(entry.key());
             }
             forget(entry);

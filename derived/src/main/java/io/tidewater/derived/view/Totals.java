@@ -30,6 +30,9 @@ final class Totals implements Finder, Reduction {
     /** Few enough to stay in a core's cache. */
     private static final int BATCH_ROWS = 16_384;
 
+    /** Rows that need more leave as they are. */
+    private static final long ROLLUP_BYTES = 8 << 20;
+
     private static final int MAX_KEPT_ROWS = 256;
     private static final int MAX_KEPT_OF_PIECE = 4;
 
@@ -93,7 +96,8 @@ final class Totals implements Finder, Reduction {
                 List<ColumnBatch> all =
                         Stream.concat(merged.stream(), Stream.of(rows.build())).toList();
                 merged.clear();
-                if (!merge.run(selected, all, merged::add) || merged.getFirst().rowCount() > MAX_KEPT_ROWS) {
+                if (!merge.run(selected, all, ROLLUP_BYTES, merged::add)
+                        || merged.getFirst().rowCount() > MAX_KEPT_ROWS) {
                     return Optional.empty();
                 }
             }
@@ -113,7 +117,7 @@ final class Totals implements Finder, Reduction {
 
     @Override
     public void add(ColumnBatch rows) {
-        if (rollup == null || !rollup.run(selected, List.of(rows), this::send)) {
+        if (rollup == null || !rollup.run(selected, List.of(rows), ROLLUP_BYTES, this::send)) {
             send(rows);
         }
     }

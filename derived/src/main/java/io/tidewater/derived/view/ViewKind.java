@@ -4,8 +4,10 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
@@ -21,6 +23,7 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
@@ -28,20 +31,24 @@ import io.tidewater.sql.plan.ViewPlan;
 import io.tidewater.sql.tree.Parser;
 import io.tidewater.sql.tree.Select;
 import java.io.IOException;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A view's pieces: one partial row for each group that their ranges' rows touch. A late row just adds another partial. */
 public final class ViewKind implements PieceKind {
     private static final Limits LIMITS = new Limits(16 << 20, 16_000_000, 512 << 20, 1_000_000, 400);
-    private static final long PART_ROWS = 250_000;
+    private static final long MAX_PART_BYTES = 16 << 20;
+    private static final int PART_ROW_BYTES = 32;
     private static final long SLICE_ROWS = 100_000;
     private static final long COMPILE_MILLIS = 30_000;
     private static final String INPUT = "input_rows";
+
+    /** Releases before 0.4.0 used lower numbers. Their pieces may hold discarded or damaged rows, so none is read. */
+    private static final long FIRST_LAYOUT = 2_048;
 
     /**
      * One of the two statements that make pieces.
@@ -54,28 +61,30 @@ public final class ViewKind implements PieceKind {
     private record Compiled(ViewLayout layout, Step build, Step merge) {}
 
     private final Engine engine;
+    private final MemoryPool memory;
     private final ViewCompiler compiler;
     private final TableDefinition table;
     private final ViewDefinition view;
     private volatile @Nullable Compiled compiled;
 
-    ViewKind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler) {
+    ViewKind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler, MemoryPool memory) {
         this.engine = engine;
+        this.memory = memory;
         this.compiler = compiler;
         this.table = table;
         this.view = view;
     }
 
     /** It does not block: the view is compiled when it is first used. */
-    public static Binding bind(TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler) {
+    public static Binding bind(
+            TableDefinition table, ViewDefinition view, Engine engine, ViewCompiler compiler, MemoryPool memory) {
         return new Binding(
-                view.id(), storageId(table, view), view.stageName(), new ViewKind(table, view, engine, compiler));
+                view.id(), storageId(view), view.stageName(), new ViewKind(table, view, engine, compiler, memory));
     }
 
-    /** The layout depends on how rows expire, so each bucket size has pieces of its own. */
-    static long storageId(TableDefinition table, ViewDefinition view) {
-        ChronoUnit bucket = ViewLayouts.expiryBucket(table);
-        return bucket == null ? view.id() : view.id() ^ (bucket.getDuration().toMinutes() << 40);
+    /** The layout depends on how rows expire, so each has pieces of its own. */
+    public static long storageId(ViewDefinition view) {
+        return view.id() ^ ((FIRST_LAYOUT + view.layoutChanges()) << 40);
     }
 
     ViewLayout layout() {
@@ -141,10 +150,9 @@ public final class ViewKind implements PieceKind {
             buildInParts(history, out, deadline);
             return;
         }
-        boolean done = rollup != null
-                && rows instanceof Input.TableRows live
+        boolean done = rows instanceof Input.TableRows live
                 && live.files().isEmpty()
-                && rollup.run(live.hot(), out::addInOrder);
+                && rollUp(rollup, live.hot(), out::addInOrder);
         if (!done) {
             run(compiled().build.sql, rows, deadline, out::addInOrder);
         }
@@ -156,9 +164,9 @@ public final class ViewKind implements PieceKind {
         try {
             for (ColumnBatch next = history.next(); next != null; ) {
                 List<ColumnBatch> rows = new ArrayList<>();
-                for (long count = 0; next != null && count < PART_ROWS; next = history.next()) {
+                for (long bytes = 0; next != null && bytes < partBytes(); next = history.next()) {
                     rows.add(next);
-                    count += next.rowCount();
+                    bytes += next.sizeBytes() + (long) PART_ROW_BYTES * next.rowCount();
                 }
                 try (PieceWriter part = out.another()) {
                     group(rows, deadline, part::addInOrder);
@@ -178,8 +186,8 @@ public final class ViewKind implements PieceKind {
     /** The rows have the plan's table columns in order, and the result has the piece's own. */
     private void group(List<ColumnBatch> rows, Deadline deadline, Consumer<ColumnBatch> result) {
         ViewPlan plan = layout().stored();
-        SortedRollup rollup = buildRollup();
-        if (rollup != null && rollup.run(plan.tableColumns(), rows, result)) {
+        long rowCount = rows.stream().mapToLong(ColumnBatch::rowCount).sum();
+        if (rollUp(buildRollup(), rowCount, (rollup, bytes) -> rollup.run(plan.tableColumns(), rows, bytes, result))) {
             return;
         }
         Input input = new Input.Batches(Results.columnsOf(plan.tableColumns()), rows);
@@ -208,14 +216,33 @@ public final class ViewKind implements PieceKind {
     }
 
     private void mergeRows(List<HotBatch> partials, PieceWriter out, Deadline deadline) {
-        SortedRollup rollup = mergeRollup();
-        if (!partials.isEmpty() && (rollup == null || !rollup.run(partials, out::addInOrder))) {
+        if (!partials.isEmpty() && !rollUp(mergeRollup(), partials, out::addInOrder)) {
             run(
                     compiled().merge.sql,
                     new Input.TableRows(pieceColumns(table), partials, List.of()),
                     deadline,
                     out::addInOrder);
         }
+    }
+
+    private boolean rollUp(@Nullable SortedRollup simple, List<HotBatch> rows, Consumer<ColumnBatch> result) {
+        long rowCount = rows.stream().mapToLong(HotBatch::rowCount).sum();
+        return rollUp(simple, rowCount, (rollup, bytes) -> rollup.run(rows, bytes, result));
+    }
+
+    /** False leaves the rows to DuckDB, which spills. So a view never waits for the heap, however large it is. */
+    private boolean rollUp(@Nullable SortedRollup rollup, long rowCount, BiPredicate<SortedRollup, Long> run) {
+        if (rollup == null) {
+            return false;
+        }
+        long bytes = Math.min(rollup.sizeBytes(rowCount, rowCount), memory.stepBytes());
+        try (MemoryPool.Reservation room = memory.ifFree(bytes)) {
+            return room != null && run.test(rollup, bytes);
+        }
+    }
+
+    private long partBytes() {
+        return Math.min(MAX_PART_BYTES, PieceKind.unreservedBytes(memory));
     }
 
     private void run(String sql, Input input, Deadline deadline, Consumer<ColumnBatch> result) {
@@ -243,7 +270,14 @@ public final class ViewKind implements PieceKind {
         filter.flush();
         List<ColumnBatch> blocks = new ArrayList<>();
         if (!wanted.isEmpty()) {
-            group(wanted, deadline, blocks::add);
+            long[] bytes = {0};
+            group(wanted, deadline, block -> {
+                bytes[0] += block.sizeBytes();
+                if (bytes[0] > PieceKind.unreservedBytes(memory)) {
+                    throw new TidewaterException(ErrorCode.TOO_LARGE, "The newest rows have too many groups to hold");
+                }
+                blocks.add(block);
+            });
         }
         return blocks;
     }

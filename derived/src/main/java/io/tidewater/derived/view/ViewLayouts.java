@@ -19,7 +19,6 @@ import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlPrinter;
-import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  * bucket of time: buckets after a retention floor are read from pieces, and only the one across it from raw rows.
  */
 final class ViewLayouts {
-    private static final int MIN_BUCKETS_RETAINED = 16;
     private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
 
     private final Engine engine;
@@ -50,22 +47,10 @@ final class ViewLayouts {
         this.parser = new Parser(engine);
     }
 
-    /** The widest bucket that the table's retention allows, or null if its rows do not expire. */
-    static @Nullable ChronoUnit expiryBucket(TableDefinition table) {
-        if (table.retentionMillis() == 0 || table.timeColumn().isEmpty()) {
-            return null;
-        }
-        Duration widest = Duration.ofMillis(table.retentionMillis()).dividedBy(MIN_BUCKETS_RETAINED);
-        return Stream.of(ChronoUnit.DAYS, ChronoUnit.HOURS)
-                .filter(unit -> unit.getDuration().compareTo(widest) <= 0)
-                .findFirst()
-                .orElse(ChronoUnit.MINUTES);
-    }
-
     ViewLayout of(TableDefinition table, ViewDefinition view, Deadline deadline) {
         ViewPlan plan = compiler.compile(table, view, deadline);
         ViewLayout own = new ViewLayout(plan, plan.partialColumns(), finestTimeKey(table, plan, deadline));
-        ChronoUnit bucket = expiryBucket(table);
+        ChronoUnit bucket = ViewDefinition.expiryBucket(table.retentionMillis());
         ViewLayout.TimeKey key = own.timeKey();
         if (bucket == null
                 || (key != null && key.widthMicros() <= TimeUnit.MICROSECONDS.convert(bucket.getDuration()))) {

@@ -41,7 +41,7 @@ public final class ViewReads implements Views {
     @Override
     public BatchStream partials(Read read, Deadline deadline) {
         Cut cut = read.cut();
-        long storageId = ViewKind.storageId(read.table(), read.view());
+        long storageId = ViewKind.storageId(read.view());
         List<ResultColumn> columns = Results.columnsOf(read.plan().partialColumns());
         PieceReader.Rest fromRows = ranges -> fromRows(read, ranges, deadline);
         PositionRanges only = read.only();
@@ -67,7 +67,7 @@ public final class ViewReads implements Views {
 
     @Override
     public @Nullable Errand<?, ?> errand(Read read) {
-        long storageId = ViewKind.storageId(read.table(), read.view());
+        long storageId = ViewKind.storageId(read.view());
         if (!(pieces.kindOf(read.table().id(), storageId) instanceof ViewKind kind)) {
             return null;
         }

@@ -27,18 +27,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.FieldType;
-import org.apache.lucene.index.IndexOptions;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.store.ByteBuffersDirectory;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.IOContext;
-import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.OutputStreamDataOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,7 +48,7 @@ class SplitTest {
     void randomSearchesOnTheHeapAndOfAMergedSplitEqualBruteForce() throws IOException {
         List<String> texts = new ArrayList<>();
         try (PieceWriter out = writer(true);
-                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
+                SplitWriter split = new SplitWriter(out, Stemming.NONE, heapBytes(out))) {
             List<Piece> pieces = new ArrayList<>();
             for (int count : List.of(1, 300, 2_500, 40)) {
                 List<String> more = Stream.generate(() -> " " + words(random.nextInt(12)) + " ")
@@ -141,7 +131,7 @@ class SplitTest {
                 }
                 for (int row = 0; row < texts.size(); row++) {
                     assertThat(found.get(row).values())
-                            .containsExactlyElementsOf(Words.of(texts.get(row), Stemming.NONE));
+                            .containsExactlyElementsOf(Words.of(texts.get(row), Stemming.NONE, 100));
                     assertThat(Split.of(piece).leastLength(row))
                             .isEqualTo(found.get(row).size());
                 }
@@ -158,46 +148,12 @@ class SplitTest {
         }
     }
 
-    /** Release 0.1.0 gave each text to Lucene's own writer, and stored no lengths. */
-    @Test
-    void aSplitOfTheFirstReleaseMergesWithANewOne() throws IOException {
-        List<String> texts = List.of(" oil leak ", " leak oil ", " pole ", " more oil leak ");
-        FieldType words = new FieldType();
-        words.setIndexOptions(IndexOptions.DOCS_AND_FREQS_AND_POSITIONS);
-        words.setOmitNorms(true);
-        try (Directory files = new ByteBuffersDirectory();
-                PieceWriter old = writer(true);
-                PieceWriter out = writer(true);
-                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
-            try (IndexWriter lucene = new IndexWriter(files, new IndexWriterConfig().setUseCompoundFile(false))) {
-                for (String text : texts.subList(0, 3)) {
-                    lucene.addDocument(List.of(new Field(Split.FIELD, text, words)));
-                }
-            }
-            old.addInOrder(new ColumnBatch(column(texts.subList(0, 3)).bytes()));
-            for (String name : files.listAll()) {
-                try (IndexInput file = files.openInput(name, IOContext.READONCE)) {
-                    old.addSection(name, stream -> new OutputStreamDataOutput(stream).copyBytes(file, file.length()));
-                }
-            }
-            try (Piece first = old.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3)) {
-                out.addInOrder(new ColumnBatch(column(texts).bytes()));
-                split.add(Split.of(first));
-                split.add(column(texts.subList(3, 4)));
-                split.finish();
-            }
-            try (Piece merged = out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3)) {
-                check(new Case("\"oil leak\"", text -> text.contains("oil leak")), texts, merged);
-                assertThat(IntStream.range(0, 4).map(Split.of(merged)::leastLength))
-                        .containsExactly(0, 0, 0, 3);
-            }
-        }
-    }
-
     private static void check(Case wanted, List<String> texts, Piece piece) {
         List<Integer> truth = rowsWhere(texts, wanted.truth);
         Search search = new Search(wanted.search, Stemming.NONE);
-        assertThat(rowsWhere(texts, search::matches)).as(wanted.search).isEqualTo(truth);
+        assertThat(rowsWhere(texts, text -> search.matches(Words.utf8(text))))
+                .as(wanted.search)
+                .isEqualTo(truth);
         Candidates hits = Split.of(piece).find(search.toQuery(Split.FIELD));
         int[] rows = new int[texts.size()];
         assertThat(Arrays.stream(rows, 0, hits.collect(0, rows.length, rows))
@@ -266,12 +222,17 @@ class SplitTest {
 
     private Piece index(List<String> texts, boolean isForStore) throws IOException {
         try (PieceWriter out = writer(isForStore);
-                SplitWriter split = new SplitWriter(out, Stemming.NONE)) {
+                SplitWriter split = new SplitWriter(out, Stemming.NONE, heapBytes(out))) {
             out.addInOrder(new ColumnBatch(column(texts).bytes()));
             split.add(column(texts));
             split.finish();
             return out.finish(PositionRanges.EMPTY, Floors.NO_TIME, 3);
         }
+    }
+
+    /** A split for the store is written in many segments. */
+    private static long heapBytes(PieceWriter out) {
+        return out.isForStore() ? 64 << 10 : 16 << 20;
     }
 
     private static ColumnVector column(List<String> texts) {

@@ -21,8 +21,10 @@ import io.tidewater.scan.engine.Input;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.engine.Statement;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.table.ViewDefinition;
+import io.tidewater.spi.testing.Allocations;
 import io.tidewater.sql.plan.ViewCompiler;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -71,6 +73,7 @@ class ViewKindTest {
     /** Enough for some of the large pieces, so that others go to files. */
     private final Slabs slabs = new Slabs(8 << 20);
 
+    private MemoryPool memory = node.context().memory();
     private TableDefinition table;
     private ViewKind kind;
 
@@ -152,6 +155,30 @@ class ViewKindTest {
         }
     }
 
+    /** In Java these groups' states would take 160 MB. */
+    @Test
+    void aMergeOfVeryManyGroupsInOneWindowStaysOffTheHeap() throws IOException {
+        memory = MemoryPool.ofNode(384 << 20);
+        String measures = Stream.of("g", "big", "f", "r")
+                .map("min(%1$s), max(%1$s), count(%1$s), sum(%1$s)"::formatted)
+                .collect(Collectors.joining(", "));
+        define("ts", 0, "SELECT date_trunc('hour', ts), big, count(*), %s FROM t GROUP BY 1, 2".formatted(measures));
+        assertThat(kind.mergeRollup()).isNotNull();
+        BatchBuilder rows = new BatchBuilder(List.of(COLUMNS.get(0), COLUMNS.get(4)));
+        for (long meter = 0; meter < 200_000; meter++) {
+            rows.addRow(Instant.EPOCH, meter);
+        }
+        Piece piece = build(List.of(new HotBatch(0, 1, rows.build(), 0, 200_000)));
+        long pieceBytes = piece.sizeBytes();
+        assertThat(Allocations.bytesOf(() -> {
+                    try (Piece merged = merge(List.of(piece), Expiry.NONE)) {
+                        assertThat(merged.rowCount()).isEqualTo(200_000);
+                    }
+                }))
+                .isLessThan(4 * pieceBytes);
+        assertThat(memory.reservedBytes()).isZero();
+    }
+
     @Test
     void aLongHistoryIsGroupedInPartsAndLeavesEachGroupOnce() throws IOException {
         String sql = "SELECT date_trunc('hour', ts), g, count(*), sum(big) FROM t GROUP BY 1, 2";
@@ -189,7 +216,7 @@ class ViewKindTest {
         int timeFieldId = schema.find(time).orElseThrow().fieldId();
         table = new TableDefinition(
                 1, "t", 1, 1, List.of(schema), timeFieldId, 0, retentionMillis, List.of(view), List.of());
-        kind = new ViewKind(table, view, engine, new ViewCompiler(engine));
+        kind = new ViewKind(table, view, engine, new ViewCompiler(engine), memory);
     }
 
     /** Times on both sides of 1970, sums beyond 64 bits, and floating values whose sums are exact. */

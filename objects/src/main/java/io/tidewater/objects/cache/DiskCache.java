@@ -58,7 +58,8 @@ public final class DiskCache implements FileCache, AutoCloseable {
             Threads trimmer,
             LongAdder hits,
             LongAdder misses,
-            LongAdder fetched) {}
+            LongAdder fetched,
+            long verifyMillis) {}
 
     private final Shared shared;
     private final Priority priority;
@@ -93,12 +94,9 @@ public final class DiskCache implements FileCache, AutoCloseable {
             metrics.gauge("cache_bytes", "Bytes in the file cache", space::usedBytes);
             metrics.gauge("cache_max_bytes", "The file cache's budget", space::maxBytes);
             metrics.gauge("cache_objects", "Objects in the file cache, whole or in part", space::objectCount);
-            Fetcher fetcher = new Fetcher(
-                    store,
-                    space,
-                    context.bytesFor(MemoryShare.FILE_FETCHES),
-                    context.settings().get(VERIFY_INTERVAL),
-                    metrics);
+            long verifyMillis = context.settings().get(VERIFY_INTERVAL);
+            Fetcher fetcher =
+                    new Fetcher(store, space, context.bytesFor(MemoryShare.FILE_FETCHES), verifyMillis, metrics);
             Threads trimmer = Threads.virtual("cache-trim");
             context.background()
                     .repeat(
@@ -112,7 +110,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
                     metrics.counter("cache_fetched_bytes_total", "Bytes that the file cache fetched from the store");
             Twins twins = new Twins(context, store, space, fetcher);
             return new DiskCache(
-                    new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched),
+                    new Shared(scratch, store, space, fetcher, twins, trimmer, hits, misses, fetched, verifyMillis),
                     Priority.URGENT,
                     () -> {});
         } catch (IOException e) {
@@ -218,6 +216,11 @@ public final class DiskCache implements FileCache, AutoCloseable {
     @Override
     public void whenFull(Runnable letGo) {
         shared.space().whenFull(letGo);
+    }
+
+    @Override
+    public long verifyIntervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(shared.verifyMillis());
     }
 
     @Override

@@ -95,6 +95,14 @@ public final class MemoryPool {
         return await(background, background.waiting, bytes, null);
     }
 
+    /** For background work that can do without: null if there is no room now, or if others wait for it. */
+    public synchronized @Nullable Reservation ifFree(long bytes) {
+        Reservation reservation = new Reservation(background);
+        return background.urgent.isEmpty() && background.waiting.isEmpty() && reservation.tryResize(bytes)
+                ? reservation
+                : null;
+    }
+
     /** Never waits: it passes those that do, or fails with {@link ErrorCode#OVERLOADED}. */
     public Reservation forRequest(long bytes) {
         Reservation reservation = new Reservation(requests);

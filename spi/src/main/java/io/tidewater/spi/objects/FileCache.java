@@ -52,6 +52,11 @@ public interface FileCache {
     /** For those who keep leases between reads: {@code letGo} must close the idle ones. It runs when leases fill the cache. */
     default void whenFull(Runnable letGo) {}
 
+    /** For those who keep leases between reads: how long bytes may be used before they are checked again. */
+    default long verifyIntervalNanos() {
+        return 0;
+    }
+
     /** The most that it holds, leased files included. */
     default long capacityBytes() {
         return Long.MAX_VALUE;

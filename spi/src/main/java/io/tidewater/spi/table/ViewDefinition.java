@@ -1,13 +1,44 @@
 package io.tidewater.spi.table;
 
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A materialized view of one table.
  *
  * @param id positive, drawn at random, and never used again
  * @param sql its SELECT
  * @param schemaVersion the table's schema that the SELECT's names refer to
+ * @param layoutChanges how often its {@link #expiryBucket} has changed, so that no two layouts share a name in the store
  */
-public record ViewDefinition(long id, String name, String sql, int schemaVersion) {
+public record ViewDefinition(long id, String name, String sql, int schemaVersion, int layoutChanges) {
+    private static final int MIN_BUCKETS_RETAINED = 16;
+
+    public ViewDefinition(long id, String name, String sql, int schemaVersion) {
+        this(id, name, sql, schemaVersion, 0);
+    }
+
+    /** The widest bucket of time that a table's retention allows a view's stored rows, or null if rows do not expire. */
+    public static @Nullable ChronoUnit expiryBucket(long retentionMillis) {
+        if (retentionMillis == 0) {
+            return null;
+        }
+        Duration widest = Duration.ofMillis(retentionMillis).dividedBy(MIN_BUCKETS_RETAINED);
+        return Stream.of(ChronoUnit.DAYS, ChronoUnit.HOURS)
+                .filter(unit -> unit.getDuration().compareTo(widest) <= 0)
+                .findFirst()
+                .orElse(ChronoUnit.MINUTES);
+    }
+
+    /** The view once its table's retention has changed. */
+    public ViewDefinition afterRetention(long oldMillis, long newMillis) {
+        return expiryBucket(oldMillis) == expiryBucket(newMillis)
+                ? this
+                : new ViewDefinition(id, name, sql, schemaVersion, layoutChanges + 1);
+    }
+
     public String stageName() {
         return "view:" + name;
     }

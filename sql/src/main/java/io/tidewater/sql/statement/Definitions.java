@@ -230,7 +230,9 @@ public final class Definitions {
                 table.timeFieldId(),
                 table.keyFieldId(),
                 retentionMillis,
-                table.views(),
+                table.views().stream()
+                        .map(view -> view.afterRetention(table.retentionMillis(), retentionMillis))
+                        .toList(),
                 table.indexes(),
                 table.plainViews(),
                 table.floorCount(),

@@ -1,0 +1,40 @@
+package io.tidewater.derived.piece;
+
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.Steps;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * The first of some pinned rows, with exactly the ranges that they cover. It may end inside a batch.
+ *
+ * @param sizeBytes once decoded
+ */
+public record HotStep(List<HotBatch> batches, PositionRanges ranges, long sizeBytes) {
+    /** For a row's place in a sort, or its number of words. */
+    private static final long EXTRA_ROW_BYTES = 32;
+
+    /** It has at least one row, if there is one. */
+    public static HotStep first(HotRows rows, List<Column> columns, long maxBytes) {
+        Iterator<Steps.Step> steps =
+                Steps.cut(rows.batches(), columns, EXTRA_ROW_BYTES, maxBytes).iterator();
+        if (!steps.hasNext()) {
+            return new HotStep(List.of(), rows.covered(), 0);
+        }
+        Steps.Step step = steps.next();
+        if (!steps.hasNext()) {
+            return new HotStep(step.batches(), rows.covered(), step.sizeBytes());
+        }
+        HotBatch last = step.batches().getLast();
+        PositionRanges upToLast =
+                PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
+        PositionRanges ranges = rows.covered()
+                .onlyPartitions(partition -> partition < last.partition())
+                .plus(rows.covered().intersect(upToLast));
+        return new HotStep(step.batches(), ranges, step.sizeBytes());
+    }
+}
