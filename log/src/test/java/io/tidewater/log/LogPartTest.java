@@ -1,5 +1,7 @@
 package io.tidewater.log;
 
+import java.time.Duration;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static io.tidewater.log.LoopbackCluster.NODES;
 import static io.tidewater.log.LoopbackCluster.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class LogPartTest {
     private static final int ROWS = 1_000;
+    private static final int POSITIONS_TO_PRODUCER_BYTES = 40;
 
     @TempDir
     Path folder;
@@ -145,6 +148,22 @@ class LogPartTest {
     }
 
     @Test
+    void aFollowerStopsRatherThanApplyARecordThatItsDiskHasDamaged() throws IOException {
+        cluster.crash("c");
+        write("a", 0).join();
+        for (Path file : logFiles("b")) {
+            int positions = Files.readString(file, ISO_8859_1).indexOf(littleEndian(at(ROWS)) + littleEndian(at(0)));
+            if (positions >= 0) {
+                overwrite(file, positions + POSITIONS_TO_PRODUCER_BYTES, (byte) 'q');
+            }
+        }
+
+        cluster.seal("a", _ -> {});
+
+        assertThat(cluster.log("b").whenFailed()).succeedsWithin(Duration.ofSeconds(60));
+    }
+
+    @Test
     void aBacklogInOnePartitionLeavesRoomInAStepForTheNext() {
         try (LoopbackCluster two =
                 new LoopbackCluster(folder.resolve("two"), 2, Map.of("hot.max_bytes", "4MiB"), _ -> "a")) {
@@ -166,15 +185,26 @@ class LogPartTest {
         }
     }
 
+    private List<Path> logFiles(String node) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(node).resolve("log"))) {
+            return files.filter(path -> path.toString().endsWith(".wal")).toList();
+        }
+    }
+
+    private static void overwrite(Path file, long offset, byte... bytes) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(bytes), offset);
+        }
+    }
+
+    private static String littleEndian(long number) {
+        return new String(ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(number)).array(), ISO_8859_1);
+    }
+
     private void assertDamageIsFoundBy(Runnable read) throws IOException {
         write("a", 0).join();
-        try (Stream<Path> files = Files.list(folder.resolve("a/log"))) {
-            for (Path file :
-                    files.filter(path -> path.toString().endsWith(".wal")).toList()) {
-                try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-                    channel.write(ByteBuffer.wrap(new byte[] {-1, -1}), 4_000);
-                }
-            }
+        for (Path file : logFiles("a")) {
+            overwrite(file, 4_000, (byte) -1, (byte) -1);
         }
 
         assertThat(catchThrowable(read::run)).hasMessageContaining("checksum");

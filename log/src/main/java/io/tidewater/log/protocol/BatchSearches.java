@@ -15,11 +15,16 @@ import java.util.function.LongConsumer;
  */
 final class BatchSearches {
     private static final int RECORDS_PER_TICK = 16_384;
+
+    /** Each record is read whole, for its checksum. */
+    private static final long BYTES_PER_TICK = 16 << 20;
+
     private static final int MAX_WAITING = 4_096;
 
     private final Local local;
     private final Deque<Search> waiting = new ArrayDeque<>();
     private int recordsLeft = RECORDS_PER_TICK;
+    private long bytesLeft = BYTES_PER_TICK;
 
     BatchSearches(Local local) {
         this.local = local;
@@ -39,6 +44,7 @@ final class BatchSearches {
 
     void tick() {
         recordsLeft = RECORDS_PER_TICK;
+        bytesLeft = BYTES_PER_TICK;
         waiting.removeIf(Search::giveUpIfMoot);
         advance();
     }
@@ -52,8 +58,12 @@ final class BatchSearches {
         waiting.removeIf(Search::giveUpIfMoot);
     }
 
+    private boolean mayRead() {
+        return recordsLeft > 0 && bytesLeft > 0;
+    }
+
     private void advance() {
-        while (recordsLeft > 0 && !waiting.isEmpty()) {
+        while (mayRead() && !waiting.isEmpty()) {
             Search search = waiting.removeFirst();
             if (!search.giveUpIfMoot() && !search.advance()) {
                 waiting.addLast(search);
@@ -92,10 +102,12 @@ final class BatchSearches {
             Replica replica = leadership.partition.replica;
             number = Math.max(number, replica.durableNumber());
             while (number < replica.lastNumber()) {
-                if (recordsLeft-- <= 0) {
+                if (!mayRead()) {
                     return false;
                 }
-                LogRecord record = replica.peek(++number);
+                LogRecord record = replica.read(++number);
+                recordsLeft--;
+                bytesLeft -= record.sizeBytes();
                 if (record.kind() == LogRecord.Kind.ROWS
                         && record.sequence() >= sequence
                         && record.origin().producer().equals(producer)) {

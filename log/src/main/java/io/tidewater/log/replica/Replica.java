@@ -155,13 +155,8 @@ public final class Replica {
         return other.lastSharedWith(index);
     }
 
-    /** A record's bytes, to send to another node before the log's thread does anything else. */
+    /** A record's bytes, to use before the log's thread does anything else. It throws if they fail their checksum. */
     public LogRecord read(long number) {
-        return new LogRecord(wal.readVerified(index.location(number), index.sizeBytes(number)));
-    }
-
-    /** For a look at a record's head, which does not pay for the checksum of its rows. */
-    public LogRecord peek(long number) {
         return new LogRecord(wal.read(index.location(number), index.sizeBytes(number)));
     }
 
@@ -254,7 +249,7 @@ public final class Replica {
             return;
         }
         for (long number = committed + 1; number <= through; number++) {
-            LogRecord record = peek(number);
+            LogRecord record = read(number);
             if (number > ledger.to().recordNumber()) {
                 ledger.apply(record);
             }

@@ -162,6 +162,6 @@ final class Shelves {
     }
 
     private Shelf read(Place place) {
-        return new Shelf(wal.readVerified(place.location(), place.sizeBytes()));
+        return new Shelf(wal.read(place.location(), place.sizeBytes()));
     }
 }

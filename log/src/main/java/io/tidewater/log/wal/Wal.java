@@ -157,25 +157,17 @@ public final class Wal {
         return location;
     }
 
-    /** An entry's payload. From now on other threads can read it and all before it. */
+    /**
+     * An entry's payload, checked against its checksum: the kernel may have written its pages out and read them back at any
+     * time. From now on other threads can read it and all before it.
+     */
     public MemorySegment read(long location, int payloadBytes) {
-        Segment segment = open;
-        if (segment == null || segment.number() != segmentOf(location)) {
-            return segment(segmentOf(location)).payload(location, payloadBytes);
-        }
-        if (offsetOf(location) + Segment.entryBytes(payloadBytes) > flushedOffset) {
+        Segment segment = segment(segmentOf(location));
+        if (segment.equals(open) && offsetOf(location) + Segment.entryBytes(payloadBytes) > flushedOffset) {
             flush();
         }
+        segment.verify(location);
         return segment.payload(location, payloadBytes);
-    }
-
-    /** Like {@link #read}, for bytes that are about to be copied: damage on this disk must not spread. */
-    public MemorySegment readVerified(long location, int payloadBytes) {
-        // Pages that are not synced yet cannot have been read back from the disk.
-        if (location < synced) {
-            segment(segmentOf(location)).verify(location);
-        }
-        return read(location, payloadBytes);
     }
 
     /**
