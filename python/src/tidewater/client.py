@@ -21,8 +21,12 @@ if TYPE_CHECKING:
 
 Tokens: TypeAlias = str | Ack | Iterable[str | Ack]
 
-# Errs toward "may change something", which only costs a retry.
-_CHANGES = re.compile(r"\b(insert|create|alter|drop|undrop|delete|update)\b", re.IGNORECASE)
+# Any other statement may change something. A comment that nests, or that a lone CR ends, is not looked behind.
+_READ = re.compile(
+    r"(?:[\s(]|--[^\r\n]*\r?\n|/\*(?:(?!/\*|\*/).)*\*/)*+"
+    r"(?:select|with|from|values|table|pivot|unpivot|explain|show|describe|desc)\b",
+    re.IGNORECASE | re.DOTALL,
+)
 
 
 @dataclass(frozen=True)
@@ -86,11 +90,11 @@ class Client:
             }
         )
         body = b'{"params":%b,%b' % (to_parameter(list(params)).encode(), options[1:])
-        only_reads = not _CHANGES.search(sql)
+        only_reads = _READ.match(sql) is not None
         response = retry(
             lambda seconds_left: self._transport.send("/v1/sql", seconds_left, body, repeatable=only_reads),
             timeout or self._timeout,
-            lambda error: only_reads or (error.outcome in (None, "not_written") and error.code != "TIMEOUT"),
+            lambda error: only_reads or error.outcome == "not_written",
         )
         if response.headers["Content-Type"] == "application/json":
             write = json.loads(response.data)

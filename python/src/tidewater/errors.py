@@ -17,6 +17,7 @@ class TidewaterError(Exception):
         self.retry_after_ms: int | None = details.get("retry_after_ms")
         self.level: str | None = details.get("level")
         self.token: str | None = details.get("token")
+        self.generation: int | None = details.get("generation")
 
     @property
     def is_transient(self) -> bool:

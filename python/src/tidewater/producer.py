@@ -1,6 +1,7 @@
 """Writes that are retried without ever doubling a row."""
 
 import json
+import secrets
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, Self, TypeAlias
@@ -50,9 +51,17 @@ class Producer:
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._uncertain: _Batch | None = None
-        status = self._status(_NEVER_USED_SEQUENCE, None)
+        #: By this the producer knows its own fences, however often a call was repeated.
+        self._holder = 1 + secrets.randbelow(2**31 - 1)
+        self._generation = 0
+        self._incarnation = 0
+        # Each call names a generation. One that did not could arrive late, after a retry, and fence a later holder.
+        while True:
+            status = self._status(_NEVER_USED_SEQUENCE)
+            self._adopt(status)
+            if status["held"]:
+                break
         self.next_sequence: int = status["next_sequence"]
-        self._generation: int = status["generation"]
 
     def write(self, rows: Rows, level: Level = "replicated") -> Ack:
         """Writes dicts, a pandas DataFrame or Arrow data as one batch, whole or not at all.
@@ -84,12 +93,13 @@ class Producer:
         if batch is None:
             return None
         self.flush()
-        status = self._status(batch.sequence, self._generation)
+        status = self._status(batch.sequence)
         self._uncertain = None
         if status["state"] == "written":
             self._note_written(batch, None)
             return Ack(status["level"], status["token"], batch.sequence)
-        self._generation += 1
+        if status["held"]:
+            self._adopt(status)
         return None
 
     def flush(self) -> None:
@@ -155,10 +165,27 @@ class Producer:
         return self._send(batch, level)
 
     def _send(self, batch: _Batch, level: Level) -> Ack:
+        """A restore fences every attempt. The producer then goes on if the ID is still its own."""
+        try:
+            return self._send_as_is(batch, level)
+        except TidewaterError as error:
+            if error.code != "FENCED":
+                raise
+            status = self._status(batch.sequence)
+            if status["state"] == "written":
+                raise
+            batch.may_be_written = False
+            if not status["held"]:
+                raise
+        self._adopt(status)
+        return self._send_as_is(batch, level)
+
+    def _send_as_is(self, batch: _Batch, level: Level) -> Ack:
         query = {
             "producer": self._id,
             "sequence": batch.sequence,
             "generation": self._generation,
+            "incarnation": self._incarnation,
             "level": level,
             "table_id": self._table_id,
         }
@@ -177,6 +204,17 @@ class Producer:
 
         return retry(attempt, self._timeout)
 
-    def _status(self, sequence: int, generation: int | None) -> Any:
-        body = {"producer": self._id, "sequence": sequence, "generation": generation, "table_id": self._table_id}
+    def _status(self, sequence: int) -> Any:
+        body = {
+            "producer": self._id,
+            "sequence": sequence,
+            "generation": self._generation,
+            "holder": self._holder,
+            "incarnation": self._incarnation,
+            "table_id": self._table_id,
+        }
         return self._transport.call(f"{self._path}/status", self._timeout, body)
+
+    def _adopt(self, status: Any) -> None:
+        self._generation = status["generation"]
+        self._incarnation = status["incarnation"]

@@ -227,9 +227,7 @@ final class Nodes {
 
         private void retryOrFail(TidewaterException failure) {
             Problem problem = failure.problem();
-            boolean safe = retry != Retry.IF_REFUSED
-                    || problem.outcome() == Outcome.NOT_WRITTEN
-                    || (problem.outcome() == null && problem.code() == ErrorCode.OVERLOADED);
+            boolean safe = retry != Retry.IF_REFUSED || problem.outcome() == Outcome.NOT_WRITTEN;
             long delayNanos = Backoff.delayNanos(problem, failures++, ThreadLocalRandom.current());
             if (safe && problem.code().isTransient() && NANOSECONDS.toMillis(delayNanos) < deadline.remainingMillis()) {
                 loop().schedule(this::attempt, delayNanos, NANOSECONDS);

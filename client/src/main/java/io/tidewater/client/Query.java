@@ -13,14 +13,17 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One SQL statement and how to run it. It never changes: each method returns a copy. */
 public final class Query {
-    /** Errs toward "may change something", which only costs a retry. */
-    private static final String[] CHANGES = {"insert", "create", "alter", "drop", "undrop", "purge", "delete", "update"
-    };
+    /** Any other statement may change something. A comment that nests, or that a lone CR ends, is not looked behind. */
+    private static final Pattern READ = Pattern.compile(
+            "(?:[\\s(]|--[^\\r\\n]*+\\r?\\n|/\\*(?:(?!/\\*|\\*/).)*+\\*/)*+"
+                    + "(?:select|with|from|values|table|pivot|unpivot|explain|show|describe|desc)\\b",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
     private final String sql;
     private final List<@Nullable Object> params;
@@ -109,18 +112,7 @@ public final class Query {
     }
 
     boolean onlyReads() {
-        int start = 0;
-        for (int end = 0; end <= sql.length(); end++) {
-            if (end == sql.length() || !isOfWord(sql.charAt(end))) {
-                for (String word : CHANGES) {
-                    if (word.length() == end - start && sql.regionMatches(true, start, word, 0, word.length())) {
-                        return false;
-                    }
-                }
-                start = end + 1;
-            }
-        }
-        return true;
+        return READ.matcher(sql).lookingAt();
     }
 
     QueryRequest toRequest(int timeoutMillis) {
@@ -142,10 +134,6 @@ public final class Query {
         copy.level = level;
         copy.timeout = timeout;
         return copy;
-    }
-
-    private static boolean isOfWord(char character) {
-        return character == '_' || Character.isLetterOrDigit(character);
     }
 
     private static List<Token> plus(List<Token> tokens, Token[] more) {

@@ -64,7 +64,6 @@ final class SendWindow {
     }
 
     private final Level firstLevel;
-    private final int generation;
     private final long deliveryNanos;
     private final RandomGenerator random;
     private final Deque<Slot> queued = new ArrayDeque<>(0);
@@ -74,6 +73,7 @@ final class SendWindow {
     private final Allowance allowance = new Allowance();
     private final Deque<Step> steps = new ArrayDeque<>(4);
 
+    private Hold hold;
     private int round;
     private int failures;
     private int gaps;
@@ -84,11 +84,16 @@ final class SendWindow {
     private @Nullable Problem settlingAfter;
     private @Nullable Problem stoppedBy;
 
-    SendWindow(Level level, int generation, long deliveryNanos, RandomGenerator random) {
+    SendWindow(Level level, Hold hold, long deliveryNanos, RandomGenerator random) {
         this.firstLevel = level == Level.ACCEPTED ? Level.ACCEPTED : Level.REPLICATED;
-        this.generation = generation;
+        this.hold = hold;
         this.deliveryNanos = deliveryNanos;
         this.random = random;
+    }
+
+    /** What a step's request must carry, when the step is taken. */
+    Hold hold() {
+        return hold;
     }
 
     /** Takes the batch with the next sequence. */
@@ -187,10 +192,17 @@ final class SendWindow {
         Problem cause = requireNonNull(settlingAfter);
         settlingAfter = null;
         Slot oldest = window.getFirst();
-        if (!status.written()) {
+        if (!status.written() && mayResume(cause, status)) {
+            hold = hold.after(status);
+            // What the earlier incarnation had replicated beyond the next sequence is lost.
+            window.forEach(slot -> slot.state = State.UNSENT);
+            startRound(nowNanos);
+        } else if (!status.written()) {
             window.forEach(slot -> slot.doubts = 0);
             stop(cause, nowNanos);
-        } else if (status.generation() == generation && isOurs(oldest, status.nextSequence())) {
+        } else if (status.generation() == hold.generation()
+                ? isOurs(oldest, status.nextSequence())
+                : oldest.doubts > 0) {
             if (oldest.state != State.REPLICATED) {
                 oldest.state = State.REPLICATED;
                 oldest.ack = coveredBy(requireNonNull(status.token()), oldest);
@@ -329,16 +341,28 @@ final class SendWindow {
 
     private void giveUp(Problem problem, long nowNanos) {
         round++;
-        // Once another writer has the ID, "written" could be about its rows.
-        boolean takenOver = problem.code() == ErrorCode.FENCED
-                || problem.code() == ErrorCode.SEQUENCE_REUSED
-                || problem.code() == ErrorCode.ALREADY_WRITTEN;
-        if (takenOver || window.stream().allMatch(slot -> slot.doubts == 0)) {
+        // If another writer uses this very generation, "written" could be about its rows.
+        boolean shared = problem.code() == ErrorCode.SEQUENCE_REUSED || problem.code() == ErrorCode.ALREADY_WRITTEN;
+        if (shared || (!isRestore(problem) && window.stream().allMatch(slot -> slot.doubts == 0))) {
             stop(problem, nowNanos);
         } else {
             settlingAfter = problem;
             steps.add(new Step.Settle(window.getFirst().batch.sequence()));
         }
+    }
+
+    /** Whether a write was fenced only for naming an earlier incarnation. */
+    private boolean isRestore(Problem problem) {
+        return problem.code() == ErrorCode.FENCED
+                && problem.generation() != null
+                && problem.generation() <= hold.generation();
+    }
+
+    /** After a restore a producer goes on if the ID is still its own, and none of the batches that it let go is lost. */
+    private boolean mayResume(Problem cause, WriteStatus status) {
+        return isRestore(cause)
+                && status.held()
+                && status.nextSequence() == window.getFirst().batch.sequence();
     }
 
     /** Even a batch that is known to be replicated fails if an earlier one does, since a success vouches for those. */

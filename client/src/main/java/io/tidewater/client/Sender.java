@@ -35,7 +35,6 @@ final class Sender implements Router.Follower {
     private final Table table;
     private final ProducerOptions options;
     private final int partition;
-    private final int generation;
     private final Session session;
     private final Router router;
     private final Links links;
@@ -49,17 +48,16 @@ final class Sender implements Router.Follower {
     private @Nullable Future<?> alarm;
     private long alarmNanos;
 
-    Sender(Table table, ProducerOptions options, int generation, Session session, Router router) {
+    Sender(Table table, ProducerOptions options, Hold hold, Session session, Router router) {
         this.table = table;
         this.options = options;
         this.partition = table.partitionOf(options.id());
-        this.generation = generation;
         this.session = session;
         this.router = router;
         this.links = options.ownConnection() ? session.nextLinks().separate() : session.nextLinks();
         this.loop = links.loop();
-        this.window = new SendWindow(
-                options.level(), generation, options.deliveryTimeout().toNanos(), new SplittableRandom());
+        this.window =
+                new SendWindow(options.level(), hold, options.deliveryTimeout().toNanos(), new SplittableRandom());
     }
 
     void start() {
@@ -180,7 +178,8 @@ final class Sender implements Router.Follower {
                 partition,
                 options.id(),
                 write.batch().sequence(),
-                generation,
+                window.hold().generation(),
+                window.hold().incarnation(),
                 write.level(),
                 ATTEMPT_MILLIS,
                 write.batch().rows());
@@ -223,7 +222,7 @@ final class Sender implements Router.Follower {
     }
 
     private void settle(long sequence) {
-        table.status(options.id(), sequence, generation)
+        table.status(options.id(), sequence, window.hold())
                 .whenCompleteAsync(
                         (status, failure) -> {
                             if (failure == null) {

@@ -1,6 +1,8 @@
 package io.tidewater.client;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.PartitionId;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.protocol.ClientProtocol;
 import io.tidewater.core.protocol.StatusRequest;
@@ -8,6 +10,7 @@ import io.tidewater.core.protocol.TableRoute;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Schema;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,6 +18,9 @@ import java.util.concurrent.CompletableFuture;
  * later table of the same name. Any thread may call.
  */
 public final class Table {
+    /** Not seeded by the clock, since standbys may start at the same moment. */
+    private static final SecureRandom HOLDERS = new SecureRandom();
+
     private final TableRoute route;
     private final Session session;
     private final Router router;
@@ -59,23 +65,46 @@ public final class Table {
      * Producer#nextSequence} says for good how many of its batches were written.
      */
     public Producer producer(ProducerOptions options) {
-        // Both calls name a generation. One that did not could arrive late, after a retry, and fence this producer.
-        int held = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, 0))
-                .generation();
-        WriteStatus taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, held));
-        Sender sender = new Sender(this, options, taken.generation(), session, router);
+        // Each call names a generation. One that did not could arrive late, after a retry, and fence a later holder.
+        Hold hold = Hold.draw(HOLDERS);
+        WriteStatus taken;
+        do {
+            taken = Blocking.await(status(options.id(), StatusRequest.UNUSED_SEQUENCE, hold));
+            if (taken.incarnation() == 0) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_REQUEST, "This client's producers need nodes of release 0.4.0 or later");
+            }
+            hold = hold.after(taken);
+        } while (!taken.held());
+        Sender sender = new Sender(this, options, hold, session, router);
         Producer producer = new Producer(this, options, taken.nextSequence(), session, sender);
         session.producers().add(producer);
         sender.start();
         return producer;
     }
 
-    /** Settles a write for good. If it is not written, attempts up to this generation are fenced. */
+    /**
+     * Settles for good the attempts up to this generation. If none is written they are fenced, and a later generation may
+     * have used the sequence since.
+     */
     public CompletableFuture<WriteStatus> status(String producerId, long sequence, int generation) {
+        return status(producerId, sequence, new Hold(0, generation, 0));
+    }
+
+    /** Asks about whichever batch has the sequence. If none has, it fences the ID's present holder. */
+    public CompletableFuture<WriteStatus> status(String producerId, long sequence) {
         return session.nodes()
                 .call(
                         ClientProtocol.STATUS,
-                        millis -> new StatusRequest(id(), producerId, sequence, generation, millis),
+                        millis -> new StatusRequest(id(), producerId, sequence, null, millis),
+                        Nodes.Retry.ALWAYS);
+    }
+
+    CompletableFuture<WriteStatus> status(String producerId, long sequence, Hold hold) {
+        return session.nodes()
+                .call(
+                        ClientProtocol.STATUS,
+                        millis -> hold.ask(id(), producerId, sequence, millis),
                         Nodes.Retry.ALWAYS);
     }
 

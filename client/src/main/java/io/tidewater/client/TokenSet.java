@@ -14,52 +14,38 @@ import java.util.TreeMap;
 /**
  * Merges any number of acknowledgments and tokens into one token for {@link Query#after} or a wait. Any thread may call.
  *
- * <p>A later position stands in for an earlier one only if that cannot hide a loss: if both are of one epoch, or the
- * earlier one is known to be replicated. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
+ * <p>A later position stands in for an earlier one only if both are of one epoch: a failover can lose accepted rows, and
+ * a restore any. So a merged token still gets {@code POSITION_LOST} if one of its parts would.
  */
 public final class TokenSet {
-    private static final class Positions {
-        long replicated = Position.NONE;
-        /** By epoch, the highest position that may be only accepted. */
-        final Map<Integer, Long> accepted = new TreeMap<>();
-    }
-
-    private final Map<PartitionId, Positions> partitions = new LinkedHashMap<>();
+    /** For each partition, the highest position of each epoch. */
+    private final Map<PartitionId, Map<Integer, Long>> partitions = new LinkedHashMap<>();
 
     public synchronized void add(WriteAck ack) {
-        add(new Token.Mark(ack.tableId(), ack.partition(), ack.position()), ack.level());
+        add(new Token.Mark(ack.tableId(), ack.partition(), ack.position()));
     }
 
-    /** Adds a token whose single positions have reached this level. Its cuts are always replicated. */
-    public synchronized void add(Token token, Level level) {
-        token.marks().forEach(mark -> add(mark, level));
-        Token.of(token.cuts()).allMarks().forEach(mark -> add(mark, Level.REPLICATED));
+    public synchronized void add(Token token) {
+        token.allMarks().forEach(this::add);
+    }
+
+    /** The same as {@link #add(Token)}: the level that a token has reached makes no difference. */
+    public void add(Token token, Level level) {
+        add(token);
     }
 
     public synchronized Token token() {
         List<Token.Mark> marks = new ArrayList<>();
-        partitions.forEach((id, positions) -> {
-            long highest = Position.NONE;
-            for (long accepted : positions.accepted.values()) {
-                marks.add(new Token.Mark(id.tableId(), id.partition(), accepted));
-                highest = accepted;
-            }
-            if (positions.replicated > highest) {
-                marks.add(new Token.Mark(id.tableId(), id.partition(), positions.replicated));
-            }
-        });
+        partitions.forEach((id, epochs) ->
+                epochs.values().forEach(position -> marks.add(new Token.Mark(id.tableId(), id.partition(), position))));
         return new Token(List.copyOf(marks), List.of());
     }
 
-    private void add(Token.Mark mark, Level level) {
-        Positions positions =
-                partitions.computeIfAbsent(new PartitionId(mark.tableId(), mark.partition()), _ -> new Positions());
-        int epoch = Position.epoch(mark.position());
-        if (level == Level.ACCEPTED) {
-            positions.accepted.merge(epoch, mark.position(), Math::max);
-        } else {
-            positions.replicated = Math.max(positions.replicated, mark.position());
-            positions.accepted.computeIfPresent(epoch, (_, accepted) -> accepted > mark.position() ? accepted : null);
+    private void add(Token.Mark mark) {
+        if (mark.position() != Position.NONE) {
+            partitions
+                    .computeIfAbsent(new PartitionId(mark.tableId(), mark.partition()), _ -> new TreeMap<>())
+                    .merge(Position.epoch(mark.position()), mark.position(), Math::max);
         }
     }
 }

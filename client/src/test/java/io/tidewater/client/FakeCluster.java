@@ -35,6 +35,7 @@ final class FakeCluster implements AutoCloseable {
     /** While this is set, accepted batches are not replicated and waits for them hang. */
     volatile boolean replicationStalled;
 
+    volatile Runnable beforeStatus = () -> {};
     volatile Function<QueryRequest, QueryPage> queries;
     volatile Function<QueryPage.Next, QueryPage> pages;
     /** Queries are answered once this is done. */
@@ -106,10 +107,10 @@ final class FakeCluster implements AutoCloseable {
         });
         serve(dispatcher, ClientProtocol.ROUTE, request -> route(node, request));
         serve(dispatcher, ClientProtocol.WRITE, request -> write(node, request));
-        serve(
-                dispatcher,
-                ClientProtocol.STATUS,
-                request -> of(request.producer()).status(request.sequence(), request.generation()));
+        serve(dispatcher, ClientProtocol.STATUS, request -> {
+            beforeStatus.run();
+            return of(request.producer()).status(request);
+        });
         dispatcher.serve(ClientProtocol.QUERY, (request, _) -> {
             readers.add(node);
             if (node == cutOff) {
@@ -160,7 +161,8 @@ final class FakeCluster implements AutoCloseable {
                     .withRetryAfterMillis(20)
                     .toException();
         }
-        return partition.append(request.sequence(), request.generation(), request.level(), request.batch());
+        return partition.append(
+                request.sequence(), request.generation(), request.incarnation(), request.level(), request.batch());
     }
 
     private static <Q, R> void serve(Dispatcher<String> dispatcher, Method<Q, R> method, Function<Q, R> answer) {

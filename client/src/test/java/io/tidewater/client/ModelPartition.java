@@ -9,6 +9,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.protocol.WriteStatus;
 import io.tidewater.core.schema.Column;
@@ -24,21 +25,23 @@ final class ModelPartition {
     static final Schema SCHEMA = new Schema(
             1, List.of(new Column(3, "n", ColumnType.BIGINT, false), new Column(4, "day", ColumnType.DATE, true)), 4);
 
-    private record Entry(ColumnBatch batch, long position) {}
+    private record Entry(ColumnBatch batch, long position, int generation) {}
 
     private final List<Entry> log = new ArrayList<>();
     private int replicated;
     private int epoch = 1;
     private long index;
     private int generation;
+    private int holder;
+    private long incarnation = 1;
 
     static ColumnBatch batchOf(long value) {
         return new BatchBuilder(SCHEMA.columns()).addRow(value, null).buildForWrite();
     }
 
-    synchronized WriteAck append(long sequence, int ofGeneration, Level level, ColumnBatch batch) {
+    synchronized WriteAck append(long sequence, int ofGeneration, long ofIncarnation, Level level, ColumnBatch batch) {
         boolean duplicate = sequence < log.size();
-        if (ofGeneration < generation) {
+        if (ofGeneration < generation || (sequence == log.size() && ofIncarnation != incarnation)) {
             throw refusal(ErrorCode.FENCED);
         } else if (sequence > log.size()) {
             throw refusal(ErrorCode.SEQUENCE_GAP);
@@ -48,7 +51,7 @@ final class ModelPartition {
             throw refusal(ErrorCode.SEQUENCE_REUSED);
         } else if (!duplicate) {
             index += batch.rowCount();
-            log.add(new Entry(batch, Position.of(epoch, index)));
+            log.add(new Entry(batch, Position.of(epoch, index), ofGeneration));
         }
         if (level != Level.ACCEPTED) {
             replicated = Math.max(replicated, (int) sequence + 1);
@@ -64,14 +67,24 @@ final class ModelPartition {
         replicated = Math.max(replicated, found + 1);
     }
 
-    synchronized WriteStatus status(long sequence, int upToGeneration) {
+    synchronized WriteStatus status(StatusRequest request) {
         replicated = log.size();
-        if (sequence < log.size()) {
-            Token token = Token.of(TABLE_ID, 0, positionOf(sequence));
-            return new WriteStatus(true, Level.REPLICATED, token, log.size(), generation);
+        long sequence = request.sequence();
+        boolean written = sequence < log.size() && log.get((int) sequence).generation() <= request.generation();
+        if (!written && request.generation() >= generation) {
+            generation = request.generation() + 1;
+            holder = request.holder();
         }
-        generation = Math.max(generation, upToGeneration + 1);
-        return new WriteStatus(false, null, null, log.size(), generation);
+        Token token = written ? Token.of(TABLE_ID, 0, positionOf(sequence)) : null;
+        return new WriteStatus(
+                written, Level.REPLICATED, token, log.size(), generation, incarnation, holder == request.holder());
+    }
+
+    /** Starts a new incarnation, which has so many of the batches. */
+    synchronized void restore(int durableBatches) {
+        replicated = durableBatches;
+        failOver();
+        incarnation++;
     }
 
     /** Starts a new epoch without the batches that were only accepted. */
@@ -99,6 +112,7 @@ final class ModelPartition {
     synchronized TidewaterException refusal(ErrorCode code) {
         Problem problem = Problem.of(code, "The model says " + code)
                 .withOutcome(Outcome.NOT_WRITTEN)
+                .withGeneration(generation)
                 .withNextSequence(log.size());
         return (log.isEmpty()
                         ? problem

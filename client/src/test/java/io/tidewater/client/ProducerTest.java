@@ -11,12 +11,14 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Position;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
 import io.tidewater.core.wire.Empty;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -176,6 +178,43 @@ class ProducerTest {
             later.send(batchOf(50));
         }
         assertThat(cluster.of("p").values()).isEqualTo(upTo(51));
+    }
+
+    @Test
+    void openingFencesAHolderThatOpensMeanwhile() {
+        ModelPartition partition = cluster.of("p");
+        List<Hold> rivals = new CopyOnWriteArrayList<>(List.of(new Hold(1, 0, 1)));
+        cluster.beforeStatus = () -> {
+            if (rivals.size() < 4) {
+                Hold rival = rivals.getLast();
+                rivals.add(rival.after(partition.status(rival.ask(0, "p", StatusRequest.UNUSED_SEQUENCE, 0))));
+            }
+        };
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer("p");
+
+            int generation = rivals.getLast().generation();
+            assertThat(problemOf(() -> partition.append(0, generation, 1, Level.REPLICATED, batchOf(-1)))
+                            .code())
+                    .isEqualTo(ErrorCode.FENCED);
+            producer.send(batchOf(0)).join();
+        }
+    }
+
+    @Test
+    void aProducerGoesOnAfterARestoreUnlessThatHasLostItsBatches() {
+        try (TidewaterClient client = cluster.client().build()) {
+            Producer producer = client.table("t").producer("p");
+            producer.send(batchOf(0)).join();
+            cluster.of("p").restore(1);
+            sendAll(List.of(producer), 1, 50);
+            producer.flush().join();
+            assertThat(cluster.of("p").values()).isEqualTo(upTo(50));
+
+            cluster.of("p").restore(49);
+            producer.send(batchOf(50));
+            assertThat(problemOf(producer::close).code()).isEqualTo(ErrorCode.SEQUENCE_GAP);
+        }
     }
 
     @Test

@@ -169,6 +169,12 @@ class QueryTest {
                 .isTrue();
         assertThat(Query.of("/* x */Insert\nINTO t VALUES (1)").onlyReads()).isFalse();
         assertThat(Query.of("UNDROP TABLE t").onlyReads()).isFalse();
+        assertThat(Query.of("CANCEL QUERY 'select'").onlyReads()).isFalse();
+        assertThat(Query.of("/* /* */ select */ PURGE TABLE t").onlyReads()).isFalse();
+        assertThat(Query.of("-- x\rPURGE TABLE\nshow").onlyReads()).isFalse();
+        assertThat(Query.of("/*%s*/ -- x\r\n(FROM t)".formatted(" drop".repeat(100_000)))
+                        .onlyReads())
+                .isTrue();
     }
 
     private void readFromAllNodes() {

@@ -8,7 +8,9 @@ import io.tidewater.core.Level;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.protocol.StatusRequest;
 import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SendWindowSimulationTest {
     private static final int SEEDS = 400;
     private static final int BATCHES = 150;
+    private static final Hold HOLD = new Hold(1, 0, 1);
 
     @ParameterizedTest
     @EnumSource(names = {"ACCEPTED", "REPLICATED"})
@@ -53,6 +56,18 @@ class SendWindowSimulationTest {
         assertThat(gaveUp).as("a quarter of the runs give up").isGreaterThan(2 * SEEDS / 4);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"ACCEPTED", "REPLICATED"})
+    void aProducerWhoseIdIsTakenTellsTheTruthAboutEachBatch(Level level) {
+        int fenced = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Simulation run = new Simulation(seed, level, seed % 2 == 0 ? 3_600_000 : 300 + seed, true);
+            run.verifyReports();
+            fenced += run.failed.values().stream().anyMatch(problem -> problem.code() == ErrorCode.FENCED) ? 1 : 0;
+        }
+        assertThat(fenced).isGreaterThan(SEEDS / 4);
+    }
+
     private static List<Long> upTo(int count) {
         return LongStream.range(0, count).boxed().toList();
     }
@@ -73,9 +88,13 @@ class SendWindowSimulationTest {
         private long alarm = -1;
 
         Simulation(int seed, Level level, long deliveryMillis) {
+            this(seed, level, deliveryMillis, false);
+        }
+
+        Simulation(int seed, Level level, long deliveryMillis, boolean hasRival) {
             this.seed = seed;
             random = new SplittableRandom(seed);
-            window = new SendWindow(level, 0, MILLISECONDS.toNanos(deliveryMillis), random.split());
+            window = new SendWindow(level, HOLD, MILLISECONDS.toNanos(deliveryMillis), random.split());
             int gapMillis = random.nextInt(20);
             for (long sequence : upTo(BATCHES)) {
                 HeldBatch batch = new HeldBatch(
@@ -91,19 +110,43 @@ class SendWindowSimulationTest {
                     after(random.nextInt(300), () -> window.onLeaderChanged(now));
                 });
             }
+            if (hasRival) {
+                after(random.nextInt(1_000), this::takeOver);
+            }
             run();
+        }
+
+        /** Its batches hold -1. */
+        private void takeOver() {
+            Hold rival = new Hold(2, 0, 1);
+            WriteStatus status;
+            do {
+                status = partition.status(rival.ask(0, "p", StatusRequest.UNUSED_SEQUENCE, 0));
+                rival = rival.after(status);
+            } while (!status.held());
+            for (int batch = 0, count = random.nextInt(40); batch < count; batch++) {
+                partition.append(
+                        status.nextSequence() + batch,
+                        rival.generation(),
+                        1,
+                        Level.REPLICATED,
+                        ModelPartition.batchOf(-1));
+            }
         }
 
         void verifyReports() {
             assertThat(replicated.size() + failed.size()).as("seed %d", seed).isEqualTo(BATCHES);
-            assertThat(partition.values()).as("seed %d", seed).isEqualTo(upTo(partition.batchCount()));
+            int own = (int)
+                    partition.values().stream().filter(value -> value >= 0).count();
+            assertThat(partition.values().subList(0, own)).as("seed %d", seed).isEqualTo(upTo(own));
+            assertThat(replicated).as("seed %d", seed).hasSizeLessThanOrEqualTo(own);
             for (int sequence = 0; sequence < replicated.size(); sequence++) {
                 assertThat(replicated.get(sequence).position())
                         .as("seed %d", seed)
                         .isEqualTo(partition.positionOf(sequence));
             }
             failed.forEach((sequence, problem) -> {
-                if (sequence < partition.batchCount()) {
+                if (sequence < own) {
                     assertThat(problem.outcome()).as("seed %d", seed).isEqualTo(Outcome.UNKNOWN);
                 }
             });
@@ -134,7 +177,7 @@ class SendWindowSimulationTest {
                     assertThat(sequence).isLessThan(replicated.size() + (long) Allowance.MAX_BATCHES);
                     call(
                             () -> partition.append(
-                                    sequence, 0, write.level(), write.batch().rows()),
+                                    sequence, 0, 1, write.level(), write.batch().rows()),
                             ack -> window.onAck(write, ack, now),
                             problem -> window.onFailure(write, problem, now));
                 }
@@ -148,7 +191,7 @@ class SendWindowSimulationTest {
                             problem -> window.onFailure(confirm, problem, now));
                 case Step.Settle(long sequence) ->
                     call(
-                            () -> partition.status(sequence, 0),
+                            () -> partition.status(HOLD.ask(0, "p", sequence, 0)),
                             status -> window.onStatus(status, now),
                             _ -> window.onStatusFailed(now));
                 case Step.Replicated(HeldBatch batch, WriteAck ack) -> {

@@ -21,8 +21,8 @@ class SendWindowTest {
     private static final Problem CUT_OFF =
             Problem.of(ErrorCode.UNAVAILABLE, "Cut off").withOutcome(Outcome.UNKNOWN);
 
-    private final SendWindow window =
-            new SendWindow(Level.REPLICATED, 0, MILLISECONDS.toNanos(DELIVERY_MILLIS), new SplittableRandom(1));
+    private final SendWindow window = new SendWindow(
+            Level.REPLICATED, new Hold(1, 0, 1), MILLISECONDS.toNanos(DELIVERY_MILLIS), new SplittableRandom(1));
 
     @Test
     void aRefusedBatchWaitsOutItsHintAndThenGoesAlone() {
@@ -70,9 +70,19 @@ class SendWindowTest {
     void rowsWrittenByASuccessorAreNotTakenForOurs() {
         send(1);
         assertThat(stepsAt(DELIVERY_MILLIS)).containsExactly(new Step.Settle(0));
-        window.onStatus(new WriteStatus(true, Level.REPLICATED, TOKEN, 1, 1), MILLISECONDS.toNanos(DELIVERY_MILLIS));
+        window.onStatus(
+                new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false), MILLISECONDS.toNanos(DELIVERY_MILLIS));
 
-        assertThat(failuresAt(DELIVERY_MILLIS)).extracting(Problem::outcome).containsExactly(Outcome.UNKNOWN);
+        assertThat(failuresAt(DELIVERY_MILLIS)).extracting(Problem::outcome).containsExactly(Outcome.NOT_WRITTEN);
+    }
+
+    @Test
+    void aBatchThatWasWrittenBeforeItsProducerWasFencedSucceeds() {
+        window.onFailure(retryOfFirst(), refusal(ErrorCode.FENCED).withGeneration(1), MILLISECONDS.toNanos(100));
+        assertThat(stepsAt(100)).containsExactly(new Step.Settle(0));
+        window.onStatus(new WriteStatus(true, Level.REPLICATED, TOKEN, 90, 1, 1, false), MILLISECONDS.toNanos(100));
+
+        assertThat(stepsAt(100)).singleElement().isInstanceOf(Step.Replicated.class);
     }
 
     private Step.Write retryOfFirst() {

@@ -14,11 +14,12 @@ class TokenSetTest {
     private final TokenSet tokens = new TokenSet();
 
     @Test
-    void replicatedPositionsMergeAcrossEpochs() {
+    void aPositionThatARestoreMayHaveLostIsNotHiddenByALaterEpoch() {
         add(Level.REPLICATED, 2, 1);
-        add(Level.DURABLE, 1, 9);
+        add(Level.REPLICATED, 1, 9);
+        add(Level.DURABLE, 1, 4);
 
-        assertThat(positions()).containsExactly(Position.of(2, 1));
+        assertThat(positions()).containsExactly(Position.of(1, 9), Position.of(2, 1));
     }
 
     @Test

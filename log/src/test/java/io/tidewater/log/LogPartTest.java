@@ -1,9 +1,8 @@
 package io.tidewater.log;
 
-import java.time.Duration;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static io.tidewater.log.LoopbackCluster.NODES;
 import static io.tidewater.log.LoopbackCluster.TABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -29,6 +28,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,8 +99,8 @@ class LogPartTest {
         write("a", 0).join();
 
         assertThat(status("a", 0).written()).isTrue();
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1));
-        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false));
+        assertThat(status("a", 1)).isEqualTo(new WriteStatus(false, Level.REPLICATED, null, 1, 1, 1, false));
         Problem late = problem(write("a", 1));
         assertThat(late.code()).isEqualTo(ErrorCode.FENCED);
         assertThat(late.generation()).isEqualTo(1);
@@ -113,9 +113,9 @@ class LogPartTest {
         writeAll("a", 2, 50);
 
         assertThat(status("a", 0))
-                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(2 * ROWS)), 50, 0));
+                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(2 * ROWS)), 50, 0, 1, false));
         assertThat(status("a", 3))
-                .isEqualTo(new WriteStatus(true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0));
+                .isEqualTo(new WriteStatus(true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0, 1, false));
         cluster.seal("a", _ -> {});
         writeAll("a", 50, 90);
         assertThat(status("a", 3).level()).isEqualTo(Level.DURABLE);
@@ -198,7 +198,11 @@ class LogPartTest {
     }
 
     private static String littleEndian(long number) {
-        return new String(ByteBuffer.allocate(Long.BYTES).putLong(Long.reverseBytes(number)).array(), ISO_8859_1);
+        return new String(
+                ByteBuffer.allocate(Long.BYTES)
+                        .putLong(Long.reverseBytes(number))
+                        .array(),
+                ISO_8859_1);
     }
 
     private void assertDamageIsFoundBy(Runnable read) throws IOException {

@@ -3,8 +3,13 @@ package io.tidewater.server;
 import static io.tidewater.server.InProcessCluster.NODES;
 import static io.tidewater.server.InProcessCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.client.Producer;
+import io.tidewater.client.ProducerOptions;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.Level;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,6 +89,45 @@ class RetriesTest {
         assertThat(settled(() -> cluster.write(0, "t", "producer=p&sequence=0", BATCH))
                         .text())
                 .contains("FENCED");
+    }
+
+    @Test
+    void anAttemptThatNamesItsIncarnationStaysFencedThoughARestoreLosesTheFence(@TempDir Path directory)
+            throws IOException {
+        cluster = new InProcessCluster(directory, Map.of());
+        cluster.sql(0, "CREATE TABLE t (id BIGINT, note TEXT) WITH (partitions = 1)");
+        try (TidewaterClient client = cluster.client().build();
+                Producer survivor =
+                        client.table("t").producer(ProducerOptions.named("java").level(Level.DURABLE))) {
+            survivor.add(0L, "before").join();
+            cluster.setStoreFaults("{\"down\": true}");
+            JsonNode opened = status(Map.of("producer", "p", "sequence", Long.MAX_VALUE, "generation", 0, "holder", 7));
+            long incarnation = opened.get("incarnation").asLong();
+            JsonNode settled = status(
+                    Map.of("producer", "p", "sequence", 0, "generation", 1, "holder", 7, "incarnation", incarnation));
+            assertThat(settled.get("state").asText()).isEqualTo("not_written");
+            assertThat(settled.get("held").asBoolean()).isTrue();
+            status(Map.of("producer", "plain", "sequence", 0, "generation", 0));
+
+            loseAllDisks(directory);
+            cluster.setStoreFaults("{}");
+            startAll();
+
+            String late = "producer=p&sequence=0&generation=1&incarnation=" + incarnation;
+            settled(() -> cluster.write(0, "t", late, BATCH)).error(409, "FENCED");
+            survivor.add(2L, "after").join();
+            expectFailureOfALateAttemptThatNamesNoIncarnation();
+        }
+    }
+
+    /** A known issue: the restored cluster cannot tell this attempt from the producer's first. It should get FENCED. */
+    private void expectFailureOfALateAttemptThatNamesNoIncarnation() {
+        InProcessCluster.Answer late = settled(() -> cluster.write(0, "t", "producer=plain&sequence=0", BATCH));
+        assertThatThrownBy(() -> late.error(409, "FENCED")).isInstanceOf(AssertionError.class);
+    }
+
+    private JsonNode status(Map<String, ?> request) {
+        return answer(() -> cluster.post(0, "/v1/tables/t/status", request));
     }
 
     private void loseAllDisks(Path directory) throws IOException {

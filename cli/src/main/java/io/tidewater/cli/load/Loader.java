@@ -1,13 +1,14 @@
 package io.tidewater.cli.load;
 
 import io.tidewater.client.Producer;
-import io.tidewater.client.QueryResult;
 import io.tidewater.client.Table;
 import io.tidewater.client.TidewaterClient;
+import io.tidewater.client.TokenSet;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.schema.Identifiers;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class Loader {
     private final LoadOptions options;
     private final PrintWriter out;
     private final PrintWriter progress;
+    private final TokenSet loaded = new TokenSet();
     private long progressNanos = System.nanoTime();
 
     public Loader(
@@ -60,12 +62,8 @@ public final class Loader {
             load(file);
         }
         if (options.level() == Level.DURABLE) {
-            // A cut covers the rows of an interrupted earlier run too.
-            try (QueryResult latest = client.query("SELECT 1 FROM " + Identifiers.quote(tableName) + " LIMIT 0")) {
-                Deadline.afterMillis(Long.MAX_VALUE)
-                        .await(client.whenReached(
-                                Level.DURABLE.label(), List.of(latest.cut()), Duration.ofMinutes(10)));
-            }
+            Deadline.afterMillis(Long.MAX_VALUE)
+                    .await(client.whenReached(Level.DURABLE.label(), List.of(loaded.token()), Duration.ofMinutes(10)));
             out.println("All rows are durable.");
         }
     }
@@ -84,7 +82,7 @@ public final class Loader {
         try (Records records = Records.open(file, options, schema);
                 Producer producer = producerOf(file, records, table)) {
             long skipped = send(file, records, findings, table, producer);
-            producer.flush().join();
+            loaded.add(flush(file, table, producer));
             out.printf(
                     "%s: loaded %,d rows%s%n",
                     file,
@@ -96,6 +94,20 @@ public final class Loader {
         } catch (CompletionException e) {
             throw TidewaterException.from(e);
         }
+    }
+
+    /** A token for all of the file's rows, also if an earlier run wrote the last of them. */
+    private static Token flush(Path file, Table table, Producer producer) throws IOException {
+        Token sent = producer.flush().join();
+        if (!sent.marks().isEmpty() || producer.nextSequence() == 0) {
+            return sent;
+        }
+        Token earlier =
+                table.status(producer.id(), producer.nextSequence() - 1).join().token();
+        if (earlier == null) {
+            throw new IOException(file + ": a restore has just lost rows of an earlier run; load it again");
+        }
+        return earlier;
     }
 
     /** Files that differ only in their {@code column=value} folders hold different rows. Releases before 0.3.0 ignored those. */

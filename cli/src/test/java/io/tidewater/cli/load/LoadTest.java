@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.NodeLogs;
 import io.tidewater.cli.TestCluster;
+import io.tidewater.cli.Tidewater;
 import io.tidewater.client.TidewaterClient;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -77,6 +82,55 @@ class LoadTest {
                         .get("rows")
                         .toString())
                 .isEqualTo("[[%d,%d,%d]]".formatted(rows, rows, rows / 2));
+    }
+
+    @Test
+    void rowsThatARestoreHasLostAreNotCalledDurable() throws IOException {
+        cluster.sql("CREATE TABLE lost (id BIGINT)");
+        Path file = Files.writeString(files.resolve("lost.csv"), "id\n1\n");
+        cluster.command(
+                "load",
+                "lost",
+                Files.writeString(files.resolve("kept.csv"), "id\n0\n").toString(),
+                "--level",
+                "durable");
+        cluster.setStoreFaults("{\"down\": true}");
+        PrintWriter restoresOnceLoaded = new PrintWriter(Writer.nullWriter()) {
+            @Override
+            public void write(String text, int offset, int length) {
+                if (text.contains("loaded")) {
+                    loseAllDisks();
+                }
+            }
+        };
+        StringWriter err = new StringWriter();
+        String directory = cluster.processes().directory().toString();
+
+        int exitCode = Tidewater.run(
+                restoresOnceLoaded,
+                new PrintWriter(err),
+                "load",
+                "lost",
+                file.toString(),
+                "--level",
+                "durable",
+                "--dir",
+                directory);
+
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(err.toString()).contains("is lost");
+    }
+
+    private static void loseAllDisks() {
+        List<String> nodes = cluster.processes().plan().nodeIds();
+        cluster.processes().kill(nodes);
+        nodes.forEach(cluster.processes()::wipe);
+        try {
+            cluster.setStoreFaults("{}");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        cluster.up();
     }
 
     @Test

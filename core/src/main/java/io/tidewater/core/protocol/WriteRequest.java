@@ -14,6 +14,8 @@ import io.tidewater.core.wire.Codec;
  *
  * @param partition {@code PartitionId.ofProducer}, or any partition if there is no producer
  * @param producer empty for a write without one, whose retry is a new write
+ * @param incarnation if it is not 0, no other incarnation of the cluster takes the rows. A restore can lose the fence that
+ *     would have stopped them
  */
 public record WriteRequest(
         long tableId,
@@ -21,12 +23,18 @@ public record WriteRequest(
         String producer,
         long sequence,
         int generation,
+        long incarnation,
         Level level,
         int timeoutMillis,
         ColumnBatch batch) {
     public static final int MAX_PRODUCER_BYTES = 256;
 
-    /** The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. */
+    private static final int HAS_INCARNATION = 0x40;
+
+    /**
+     * The components in order, big-endian. The producer has a 16-bit length, and the batch takes the rest. An incarnation
+     * follows the level, in whose byte a bit announces it.
+     */
     public static final Codec<WriteRequest> CODEC = new Codec<>() {
         private final Level[] levels = Level.values();
 
@@ -36,23 +44,48 @@ public record WriteRequest(
             out.writeLong(request.tableId).writeInt(request.partition);
             out.writeShort(ByteBufUtil.utf8Bytes(request.producer)).writeCharSequence(request.producer, UTF_8);
             out.writeLong(request.sequence).writeInt(request.generation);
-            out.writeByte(request.level.ordinal()).writeInt(request.timeoutMillis);
+            if (request.incarnation == 0) {
+                out.writeByte(request.level.ordinal());
+            } else {
+                out.writeByte(request.level.ordinal() | HAS_INCARNATION).writeLong(request.incarnation);
+            }
+            out.writeInt(request.timeoutMillis);
             out.writeBytes(request.batch.bytes().asByteBuffer());
         }
 
         @Override
         public WriteRequest decode(ByteBuf in) {
+            long tableId = in.readLong();
+            int partition = in.readInt();
+            String producer = in.readCharSequence(in.readUnsignedShort(), UTF_8).toString();
+            long sequence = in.readLong();
+            int generation = in.readInt();
+            int level = in.readByte();
             return new WriteRequest(
-                    in.readLong(),
-                    in.readInt(),
-                    in.readCharSequence(in.readUnsignedShort(), UTF_8).toString(),
-                    in.readLong(),
-                    in.readInt(),
-                    levels[in.readByte()],
+                    tableId,
+                    partition,
+                    producer,
+                    sequence,
+                    generation,
+                    (level & HAS_INCARNATION) == 0 ? 0 : in.readLong(),
+                    levels[level & ~HAS_INCARNATION],
                     in.readInt(),
                     ColumnBatch.of(ByteBufUtil.getBytes(in)));
         }
     };
+
+    /** A write that any incarnation may take. */
+    public WriteRequest(
+            long tableId,
+            int partition,
+            String producer,
+            long sequence,
+            int generation,
+            Level level,
+            int timeoutMillis,
+            ColumnBatch batch) {
+        this(tableId, partition, producer, sequence, generation, 0, level, timeoutMillis, batch);
+    }
 
     /** This write, as the log remembers it for a principal. */
     public WriteRequest by(String principal) {
@@ -64,6 +97,7 @@ public record WriteRequest(
                         ProducerNames.of(principal, producer),
                         sequence,
                         generation,
+                        incarnation,
                         level,
                         timeoutMillis,
                         batch);
@@ -71,7 +105,7 @@ public record WriteRequest(
 
     /** This write, with the time that it has left. */
     public WriteRequest within(int millis) {
-        return new WriteRequest(tableId, partition, producer, sequence, generation, level, millis, batch);
+        return new WriteRequest(tableId, partition, producer, sequence, generation, incarnation, level, millis, batch);
     }
 
     public boolean hasProducer() {

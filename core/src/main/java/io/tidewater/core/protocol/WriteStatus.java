@@ -10,7 +10,19 @@ import org.jspecify.annotations.Nullable;
  * @param level that of the batch if it is written, and else that of the fence. It is at least replicated
  * @param token if written: covers the batch
  * @param nextSequence the producer's next free sequence
- * @param generation what its writes must carry from now on
+ * @param generation the producer's latest, which its writes must carry from now on
+ * @param incarnation the cluster's, which rises with every restore. Nodes before release 0.4.0 give 0
+ * @param held whether the latest generation was made by a call of the holder that asks
  */
 public record WriteStatus(
-        boolean written, @Nullable Level level, @Nullable Token token, long nextSequence, int generation) {}
+        boolean written,
+        @Nullable Level level,
+        @Nullable Token token,
+        long nextSequence,
+        int generation,
+        long incarnation,
+        boolean held) {
+    public WriteStatus withLevel(Level reached) {
+        return new WriteStatus(written, reached, token, nextSequence, generation, incarnation, held);
+    }
+}

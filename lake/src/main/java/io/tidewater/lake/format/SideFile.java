@@ -11,30 +11,32 @@ import java.util.zip.CRC32C;
  * The envelope of the objects that are not Iceberg's.
  *
  * <pre>
- * 4 bytes of magic | u8 format (1) | body | u32 CRC32C of all before it, big-endian
+ * 4 bytes of magic | u8 format | body | u32 CRC32C of all before it, big-endian
  * </pre>
  */
 public enum SideFile {
-    ROOT(0x54575254), // TWRT
-    STATE(0x54575354), // TWST
-    LOANS(0x54574C4E), // TWLN
+    ROOT(0x54575254, 1), // TWRT
+    /** Format 1 differs only in having no tenures. */
+    STATE(0x54575354, 2), // TWST
+    LOANS(0x54574C4E, 1), // TWLN
     /** Only on nodes' disks. */
-    VERSION(0x54575653); // TWVS
+    VERSION(0x54575653, 1); // TWVS
 
-    private static final byte FORMAT = 1;
     private static final int HEADER_BYTES = 5;
 
     private final int magic;
+    private final byte format;
 
-    SideFile(int magic) {
+    SideFile(int magic, int format) {
         this.magic = magic;
+        this.format = (byte) format;
     }
 
     public byte[] wrap(List<byte[]> bodyParts) {
         int end =
                 HEADER_BYTES + bodyParts.stream().mapToInt(part -> part.length).sum();
         byte[] bytes = new byte[end + Integer.BYTES];
-        ByteBuffer out = ByteBuffer.wrap(bytes).putInt(magic).put(FORMAT);
+        ByteBuffer out = ByteBuffer.wrap(bytes).putInt(magic).put(format);
         bodyParts.forEach(out::put);
         out.putInt(checksum(bytes, end));
         return bytes;
@@ -46,7 +48,7 @@ public enum SideFile {
         if (end < HEADER_BYTES || in.getInt(0) != magic || in.getInt(end) != checksum(bytes, end)) {
             throw new TidewaterException(ErrorCode.INTERNAL, "Object %s is damaged".formatted(key));
         }
-        if (in.get(4) != FORMAT) {
+        if (in.get(4) < 1 || in.get(4) > format) {
             throw new TidewaterException(
                     ErrorCode.INTERNAL,
                     "Object %s has format %d, which this release cannot read".formatted(key, in.get(4)));

@@ -3,6 +3,7 @@ package io.tidewater.lake.format;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.Tenure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -71,7 +72,7 @@ public final class StateCodec {
         out.writeInt(state.producers().size());
         for (ProducerState producer : state.producers()) {
             out.writeString(producer.producer());
-            out.writeInt(producer.generation());
+            writeTenures(producer.tenures(), out);
             out.writeLong(producer.nextSequence());
             long[] batches = producer.batches();
             out.writeInt(batches.length / 3);
@@ -85,6 +86,29 @@ public final class StateCodec {
         }
     }
 
+    /** The count is negative, since the first format has the latest generation in its place. */
+    private static void writeTenures(List<Tenure> tenures, BinaryEncoder out) throws IOException {
+        out.writeInt(-tenures.size());
+        for (Tenure tenure : tenures) {
+            out.writeInt(tenure.generation());
+            out.writeInt(tenure.holder());
+            out.writeLong(tenure.firstSequence());
+            out.writeBoolean(tenure.mixed());
+        }
+    }
+
+    private static List<Tenure> readTenures(BinaryDecoder in) throws IOException {
+        int first = in.readInt();
+        if (first >= 0) {
+            return Tenure.upTo(first);
+        }
+        Tenure[] tenures = new Tenure[-first];
+        for (int at = 0; at < tenures.length; at++) {
+            tenures[at] = new Tenure(in.readInt(), in.readInt(), in.readLong(), in.readBoolean());
+        }
+        return List.of(tenures);
+    }
+
     private static PartitionState read(BinaryDecoder in) throws IOException {
         int partition = in.readInt();
         LogMark from = new LogMark(in.readLong(), in.readLong());
@@ -96,7 +120,8 @@ public final class StateCodec {
         List<ProducerState> producers = new ArrayList<>();
         for (int left = in.readInt(); left > 0; left--) {
             String name = in.readString();
-            int generation = in.readInt();
+            List<Tenure> tenures = readTenures(in);
+            int generation = tenures.isEmpty() ? 0 : tenures.getLast().generation();
             long nextSequence = in.readLong();
             long[] batches = new long[3 * in.readInt()];
             long position = from.position();
@@ -106,7 +131,7 @@ public final class StateCodec {
                 batches[at + 1] = in.readLong();
                 batches[at + 2] = in.readLong();
             }
-            producers.add(new ProducerState(name, generation, nextSequence, batches));
+            producers.add(new ProducerState(name, generation, nextSequence, batches, tenures));
         }
         return new PartitionState(partition, from, to, epochEnds, producers);
     }

@@ -111,6 +111,9 @@ public final class StateFolder {
     }
 
     private static long heapBytes(ProducerState producer) {
-        return 192 + 3L * producer.producer().length() + (long) Long.BYTES * producer.batches().length;
+        return 192
+                + 3L * producer.producer().length()
+                + (long) Long.BYTES * producer.batches().length
+                + 40L * producer.tenures().size();
     }
 }

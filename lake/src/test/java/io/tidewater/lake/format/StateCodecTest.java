@@ -8,6 +8,7 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.Tenure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,24 @@ class StateCodecTest {
         assertThat(bytes.length).isLessThan(10_000 * 32 * 10);
         List<PartitionState> decoded = StateCodec.fold(2_000, List.of(bytes));
         assertThat(Records.toBytes(decoded)).isEqualTo(Records.toBytes(states));
+    }
+
+    @Test
+    void aProducerOfTheFirstFormatKeepsItsGenerationAndGainsTenures() {
+        // Partition 0, no records, and one producer: "p", in generation 3, at sequence 5.
+        byte[] first = {0, 0, 0, 0, 0, 0, 2, 2, 'p', 6, 10, 0};
+        Tenure opened = new Tenure(4, 77, 5, false);
+        ProducerState fenced = new ProducerState("p", 4, 5, new long[0], List.of(opened));
+        byte[] second = StateCodec.encode(List.of(PartitionState.empty(0).withProducers(List.of(fenced))));
+
+        assertThat(StateCodec.decode(first).getFirst().producers().getFirst().generation())
+                .isEqualTo(3);
+        ProducerState both = StateCodec.fold(1, List.of(first, second))
+                .getFirst()
+                .producers()
+                .getFirst();
+        assertThat(both.generation()).isEqualTo(4);
+        assertThat(both.tenures()).containsExactly(new Tenure(3, 0, 0, true), opened);
     }
 
     @Test

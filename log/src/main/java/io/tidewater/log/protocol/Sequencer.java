@@ -18,6 +18,7 @@ import io.tidewater.log.replica.Producer;
 import io.tidewater.log.replica.Replica;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.Original;
+import io.tidewater.spi.log.Tenure;
 import io.tidewater.spi.node.Metrics;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
@@ -55,21 +56,20 @@ final class Sequencer {
         } else if (request.sequence() < 0 || !isPlausible(request.generation(), producer)) {
             call.refuse(invalid(request.sequence(), request.generation()));
         } else if (request.sequence() == producer.nextSequence() && request.generation() >= producer.generation()) {
-            Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
-            sequence(leadership, writer, request, origin, call);
+            if (isRestoredSince(request.incarnation())) {
+                refuse(leadership, writer, restored(request, producer), call);
+            } else {
+                Origin origin = new Origin(request.producer(), request.sequence(), request.generation(), checksum);
+                sequence(leadership, writer, request, origin, call);
+            }
         } else if (producer.remembers(request.sequence())
                 && producer.matches(request.sequence(), request.batch().rowCount(), checksum)) {
             duplicates.increment();
             acknowledge(leadership, request, producer.positionCovering(request.sequence()), true, call);
         } else {
-            Problem conflict = conflict(
-                            leadership, request.producer(), request.sequence(), request.generation(), producer)
-                    .withOutcome(Outcome.NOT_WRITTEN);
-            if (conflict.code() == ErrorCode.SEQUENCE_GAP && !hasLease(leadership)) {
-                call.refuse(admission.noQuorum());
-            } else {
-                hold(leadership, writer.lastRecord, call, null, conflict, false);
-            }
+            Problem conflict =
+                    conflict(leadership, request.producer(), request.sequence(), request.generation(), producer);
+            refuse(leadership, writer, conflict, call);
         }
         leadership.forgetIfIdle(request.producer(), writer);
     }
@@ -81,17 +81,15 @@ final class Sequencer {
         if (request.sequence() < 0 || !isPlausible(fenced, producer)) {
             call.refuse(invalid(request.sequence(), fenced));
         } else if (request.sequence() < producer.nextSequence()) {
-            reportWritten(leadership, writer, request, call);
+            judgeWritten(leadership, writer, request, fenced, call);
+        } else if (fenced < producer.generation() || hasPassedOn(request, producer)) {
+            reportFenced(leadership, writer, request, call);
         } else {
-            Problem problem = fenced < producer.generation()
-                    ? (hasLease(leadership) ? null : admission.noQuorum())
-                    : fence(leadership, writer, request.producer(), fenced + 1);
+            Problem problem = fence(leadership, writer, request, fenced + 1);
             if (problem != null) {
                 call.refuse(problem);
             } else {
-                WriteStatus free =
-                        new WriteStatus(false, Level.REPLICATED, null, producer.nextSequence(), producer.generation());
-                hold(leadership, writer.lastRecord, call, free, null, false);
+                hold(leadership, writer.lastRecord, call, notWritten(request, producer), null, false);
             }
         }
         leadership.forgetIfIdle(request.producer(), writer);
@@ -106,7 +104,7 @@ final class Sequencer {
         } else if (sequence < producer.nextSequence()) {
             int generation = Objects.requireNonNullElse(request.generation(), producer.generation());
             Problem tooOld = conflict(leadership, request.producer(), sequence, generation, producer);
-            hold(leadership, writer.lastRecord, call, null, tooOld.withOutcome(Outcome.NOT_WRITTEN), false);
+            refuse(leadership, writer, tooOld, call);
         } else if (hasLease(leadership)) {
             call.answer().complete(Original.NONE);
         } else {
@@ -157,14 +155,83 @@ final class Sequencer {
         }
     }
 
+    /** The sequence is taken, but the batch that the caller means may have lost it to another holder's. */
+    private void judgeWritten(
+            Leadership leadership, Writer writer, StatusRequest request, int generation, Call<WriteStatus> call) {
+        Tenure tenure = writer.producer.tenureOf(request.sequence());
+        // A restore can lose the caller's fence, and its generation may then be given out again.
+        boolean mayBeReissued = isRestoredSince(request.incarnation())
+                && request.holder() != 0
+                && generation > 0
+                && tenure.holder() != request.holder();
+        if (tenure.generation() <= generation && !mayBeReissued) {
+            reportWritten(leadership, writer, request, call);
+        } else if (tenure.generation() > generation && !tenure.mixed()) {
+            reportFenced(leadership, writer, request, call);
+        } else {
+            Problem unknown = Problem.of(
+                            ErrorCode.FENCED,
+                            "Sequence %d of producer '%s' is written, but it is no longer known whether generation %d wrote it"
+                                    .formatted(request.sequence(), ProducerNames.idOf(request.producer()), generation))
+                    .withGeneration(writer.producer.generation())
+                    .withNextSequence(writer.producer.nextSequence())
+                    .withOutcome(Outcome.UNKNOWN);
+            refuse(leadership, writer, unknown, call);
+        }
+    }
+
+    /** For attempts that need no new fence. */
+    private void reportFenced(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
+        if (hasLease(leadership)) {
+            hold(leadership, writer.lastRecord, call, notWritten(request, writer.producer), null, false);
+        } else {
+            call.refuse(admission.noQuorum());
+        }
+    }
+
+    /** Generations from before a restore do not compare with later ones, so only the ID's holder may raise them. */
+    private boolean hasPassedOn(StatusRequest request, Producer producer) {
+        return isRestoredSince(request.incarnation())
+                && request.holder() != 0
+                && producer.holder() != 0
+                && producer.holder() != request.holder();
+    }
+
+    private boolean isRestoredSince(long incarnation) {
+        return incarnation != 0 && incarnation != local.wal().incarnation();
+    }
+
+    private WriteStatus notWritten(StatusRequest request, Producer producer) {
+        return statusOf(request, producer, Level.REPLICATED, null);
+    }
+
+    private WriteStatus statusOf(StatusRequest request, Producer producer, Level level, @Nullable Token written) {
+        return new WriteStatus(
+                written != null,
+                level,
+                written,
+                producer.nextSequence(),
+                producer.generation(),
+                local.wal().incarnation(),
+                request.holder() != 0 && request.holder() == producer.holder());
+    }
+
+    /** Every conflict names the next sequence, which a later leader may have moved on. */
+    private void refuse(Leadership leadership, Writer writer, Problem conflict, Call<?> call) {
+        if (hasLease(leadership)) {
+            hold(leadership, writer.lastRecord, call, null, conflict, false);
+        } else {
+            call.refuse(admission.noQuorum());
+        }
+    }
+
     /** The level must not depend on later batches, or it would fall when this one is forgotten, and never rise again. */
     private void reportWritten(Leadership leadership, Writer writer, StatusRequest request, Call<WriteStatus> call) {
         Producer producer = writer.producer;
         Replica replica = leadership.partition.replica;
         LongConsumer report = position -> {
             Level level = position <= replica.durablePosition() ? Level.DURABLE : Level.REPLICATED;
-            WriteStatus written = new WriteStatus(
-                    true, level, token(leadership, position), producer.nextSequence(), producer.generation());
+            WriteStatus written = statusOf(request, producer, level, token(leadership, position));
             long record = writer.lastRecord;
             Runnable answer = () -> hold(leadership, record, call, written, null, false);
             if (level == Level.DURABLE) {
@@ -228,13 +295,13 @@ final class Sequencer {
         }
     }
 
-    private @Nullable Problem fence(Leadership leadership, Writer writer, String name, int generation) {
+    private @Nullable Problem fence(Leadership leadership, Writer writer, StatusRequest request, int generation) {
         Replica replica = leadership.partition.replica;
         Problem refusal = admission.admitFence(leadership);
         if (refusal != null) {
             return refusal;
         }
-        Origin origin = new Origin(name, writer.producer.nextSequence(), generation, 0);
+        Origin origin = new Origin(request.producer(), writer.producer.nextSequence(), generation, request.holder());
         if (!leadership.append(LogRecord.Kind.FENCE, replica.last().position(), origin, Wal.NO_BYTES)) {
             return admission.diskFull();
         }
@@ -251,22 +318,35 @@ final class Sequencer {
         if (generation < producer.generation()) {
             String why = "has generation %d, but a status call has raised that to %d"
                     .formatted(generation, producer.generation());
-            return Problem.of(ErrorCode.FENCED, write + why)
-                    .withGeneration(producer.generation())
-                    .withNextSequence(next);
+            return refusal(ErrorCode.FENCED, write + why, producer).withGeneration(producer.generation());
         }
         if (sequence > next) {
-            return Problem.of(ErrorCode.SEQUENCE_GAP, write + "leaves a gap: the next is " + next)
-                    .withNextSequence(next);
+            return refusal(ErrorCode.SEQUENCE_GAP, write + "leaves a gap: the next is " + next, producer);
         }
         if (producer.remembers(sequence)) {
-            return Problem.of(ErrorCode.SEQUENCE_REUSED, write + "was written with other rows; the next is " + next)
-                    .withNextSequence(next);
+            return refusal(
+                    ErrorCode.SEQUENCE_REUSED, write + "was written with other rows; the next is " + next, producer);
         }
         long covering = producer.positionCovering(sequence);
-        return Problem.of(ErrorCode.ALREADY_WRITTEN, write + "was written too long ago to compare; the next is " + next)
-                .withNextSequence(next)
+        return refusal(
+                        ErrorCode.ALREADY_WRITTEN,
+                        write + "was written too long ago to compare; the next is " + next,
+                        producer)
                 .withToken(token(leadership, covering));
+    }
+
+    /** Its generation is not above the write's, which tells it from a fence. */
+    private static Problem restored(WriteRequest request, Producer producer) {
+        String message =
+                "Sequence %d of producer '%s' names incarnation %d, but the cluster has been restored since; ask for its status"
+                        .formatted(request.sequence(), ProducerNames.idOf(request.producer()), request.incarnation());
+        return refusal(ErrorCode.FENCED, message, producer).withGeneration(producer.generation());
+    }
+
+    private static Problem refusal(ErrorCode code, String message, Producer producer) {
+        return Problem.of(code, message)
+                .withNextSequence(producer.nextSequence())
+                .withOutcome(Outcome.NOT_WRITTEN);
     }
 
     private <T> void hold(

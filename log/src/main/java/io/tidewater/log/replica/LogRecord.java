@@ -35,7 +35,7 @@ public record LogRecord(MemorySegment bytes) {
         /** Opens an epoch, and closes the one before at the position before it. */
         START,
         ROWS,
-        /** Raises a producer's generation. Its sequence is the producer's next. */
+        /** Raises a producer's generation. Its sequence is the producer's next, and its checksum the holder that made it. */
         FENCE
     }
 

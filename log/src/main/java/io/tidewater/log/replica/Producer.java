@@ -4,12 +4,15 @@ import static io.tidewater.spi.log.ProducerState.REMEMBERED_BATCHES;
 
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.Tenure;
 import java.util.Arrays;
+import java.util.List;
 
 /** The changing form of a {@link ProducerState}. */
 public final class Producer {
     private int generation;
     private long nextSequence;
+    private List<Tenure> tenures = List.of();
 
     /** Position, rows and checksum of each batch. Once it is full it is a ring that starts at {@link #oldest}. */
     private long[] batches = {};
@@ -22,6 +25,7 @@ public final class Producer {
     public Producer(ProducerState state) {
         generation = state.generation();
         nextSequence = state.nextSequence();
+        tenures = state.tenures();
         count = Math.min(state.batches().length / 3, REMEMBERED_BATCHES);
         batches = Arrays.copyOfRange(state.batches(), state.batches().length - 3 * count, state.batches().length);
     }
@@ -32,6 +36,21 @@ public final class Producer {
 
     public long nextSequence() {
         return nextSequence;
+    }
+
+    /** The tenure that wrote a sequence, or that would write it now. */
+    public Tenure tenureOf(long sequence) {
+        for (Tenure tenure : tenures.reversed()) {
+            if (tenure.firstSequence() <= sequence) {
+                return tenure;
+            }
+        }
+        return Tenure.FIRST;
+    }
+
+    /** Who made the latest generation, or 0 if that is not known. */
+    public int holder() {
+        return tenureOf(nextSequence).holder();
     }
 
     public boolean remembers(long sequence) {
@@ -61,7 +80,7 @@ public final class Producer {
         } else if (3 * count++ == batches.length) {
             batches = Arrays.copyOf(batches, 3 * Math.min(2 * count - 1, REMEMBERED_BATCHES));
         }
-        generation = origin.generation();
+        enter(origin, 0);
         nextSequence = origin.sequence() + 1;
         int slot = slot(origin.sequence());
         batches[slot] = position;
@@ -70,7 +89,7 @@ public final class Producer {
     }
 
     public void fenced(LogRecord.Origin origin) {
-        generation = origin.generation();
+        enter(origin, origin.checksum());
         nextSequence = origin.sequence();
     }
 
@@ -95,7 +114,14 @@ public final class Producer {
         long[] ordered = new long[3 * count];
         System.arraycopy(batches, 3 * oldest, ordered, 0, 3 * (count - oldest));
         System.arraycopy(batches, 0, ordered, 3 * (count - oldest), 3 * oldest);
-        return new ProducerState(name, generation, nextSequence, ordered);
+        return new ProducerState(name, generation, nextSequence, ordered, tenures);
+    }
+
+    private void enter(LogRecord.Origin origin, int holder) {
+        if (origin.generation() > generation) {
+            generation = origin.generation();
+            tenures = Tenure.join(tenures, List.of(new Tenure(generation, holder, origin.sequence(), false)));
+        }
     }
 
     private int slot(long sequence) {

@@ -9,6 +9,7 @@ import io.tidewater.core.PartitionId;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.ProducerState;
+import io.tidewater.spi.log.Tenure;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,7 @@ import java.util.List;
  * i64 table ID | i32 partition | i32 moved records | mark durable | mark applied | i32 n | n * i64 epoch end | i32 producers
  * i64 lineage | u8 has shelves     (after the producers; not before format 3)
  * each producer: u16 n | n bytes of name | i32 generation | i64 next sequence | u8 n | n * (i64 position | i32 rows | i32 checksum)
+ *                if the top bit of the last n is set: u8 n | n * (i32 generation | i32 holder | i64 first sequence | u8 mixed)
  * each mark:     i64 record number | i64 position
  * </pre>
  *
@@ -31,6 +33,8 @@ import java.util.List;
 public record Snapshot(
         long tableId, LogMark durable, PartitionState state, int movedRecords, long lineage, boolean hasShelves) {
     static final int KEEPS_RECORDS = -1;
+
+    private static final int HAS_TENURES = 0x80;
 
     public static Snapshot decode(MemorySegment bytes) {
         ByteBuf in = Unpooled.wrappedBuffer(bytes.toArray(JAVA_BYTE));
@@ -68,18 +72,32 @@ public record Snapshot(
         String name = in.readCharSequence(in.readUnsignedShortLE(), UTF_8).toString();
         int generation = in.readIntLE();
         long nextSequence = in.readLongLE();
-        long[] batches = new long[3 * in.readUnsignedByte()];
+        int count = in.readUnsignedByte();
+        long[] batches = new long[3 * (count & ~HAS_TENURES)];
         Arrays.setAll(batches, at -> at % 3 == 0 ? in.readLongLE() : in.readIntLE());
-        return new ProducerState(name, generation, nextSequence, batches);
+        if ((count & HAS_TENURES) == 0) {
+            return new ProducerState(name, generation, nextSequence, batches);
+        }
+        Tenure[] tenures = new Tenure[in.readUnsignedByte()];
+        Arrays.setAll(tenures, _ -> new Tenure(in.readIntLE(), in.readIntLE(), in.readLongLE(), in.readBoolean()));
+        return new ProducerState(name, generation, nextSequence, batches, List.of(tenures));
     }
 
     static void writeProducer(ProducerState producer, ByteBuf out) {
         byte[] name = producer.producer().getBytes(UTF_8);
         long[] batches = producer.batches();
         out.writeShortLE(name.length).writeBytes(name).writeIntLE(producer.generation());
-        out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3);
+        List<Tenure> tenures = producer.tenures();
+        out.writeLongLE(producer.nextSequence()).writeByte(batches.length / 3 | (tenures.isEmpty() ? 0 : HAS_TENURES));
         for (int at = 0; at < batches.length; at += 3) {
             out.writeLongLE(batches[at]).writeIntLE((int) batches[at + 1]).writeIntLE((int) batches[at + 2]);
+        }
+        if (!tenures.isEmpty()) {
+            out.writeByte(tenures.size());
+        }
+        for (Tenure tenure : tenures) {
+            out.writeIntLE(tenure.generation()).writeIntLE(tenure.holder());
+            out.writeLongLE(tenure.firstSequence()).writeBoolean(tenure.mixed());
         }
     }
 

@@ -20,8 +20,8 @@ record SegmentHeader(int number, int salt, long incarnation, int previousEnd) {
     static final int BYTES = 32;
 
     private static final int MAGIC = 0x4C41_5754;
-    /** Version 2 differs only in having no shelves, and version 1 no index pages either. */
-    private static final int VERSION = 3;
+    /** Version 3 differs only in having no tenures, version 2 no shelves, and version 1 no index pages either. */
+    private static final int VERSION = 4;
 
     /** Null if the file is erased or its header is damaged. */
     static @Nullable SegmentHeader read(MemorySegment file) {

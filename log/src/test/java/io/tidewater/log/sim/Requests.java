@@ -50,6 +50,11 @@ public final class Requests {
     public void write(SimNode node, Write write, int generation, Level level, Listener<WriteAck> listener) {
         WriteRequest request = new WriteRequest(
                 TABLE, write.partition, write.producer, write.sequence, generation, level, TIMEOUT_MILLIS, write.batch);
+        write(node, write, request, listener);
+    }
+
+    public void write(SimNode node, Write write, WriteRequest request, Listener<WriteAck> listener) {
+        Level level = request.level();
         send(node, (log, call) -> log.append(request, write.batch.checksum(), call), (Reply<WriteAck> reply) -> {
             if (reply.problem() == null) {
                 world.promises.acknowledged(write, level == Level.DURABLE ? Level.REPLICATED : level, reply.value());
@@ -62,7 +67,10 @@ public final class Requests {
     }
 
     public void status(SimNode node, Write write, int generation, Listener<WriteStatus> listener) {
-        StatusRequest request = new StatusRequest(TABLE, write.producer, write.sequence, generation, TIMEOUT_MILLIS);
+        status(node, new StatusRequest(TABLE, write.producer, write.sequence, generation, TIMEOUT_MILLIS), listener);
+    }
+
+    public void status(SimNode node, StatusRequest request, Listener<WriteStatus> listener) {
         send(node, (log, call) -> log.status(request, call), listener);
     }
 

@@ -23,7 +23,14 @@ import java.util.concurrent.CompletableFuture;
  */
 final class NamedWrite {
     /** The producer is empty for a write without one. */
-    record Terms(String producer, long sequence, int generation, Level level, Access access, Deadline deadline) {}
+    record Terms(
+            String producer,
+            long sequence,
+            int generation,
+            long incarnation,
+            Level level,
+            Access access,
+            Deadline deadline) {}
 
     private final Services services;
     private final Terms terms;
@@ -93,6 +100,7 @@ final class NamedWrite {
                 terms.producer(),
                 terms.sequence(),
                 terms.generation(),
+                terms.incarnation(),
                 terms.level(),
                 terms.deadline().remainingMillis(),
                 batch);

@@ -70,12 +70,16 @@ public final class WriteEndpoints {
     }
 
     private NamedWrite parse(Exchange exchange, String tableName) {
-        Arguments arguments = Arguments.ofQuery(exchange, "producer", "sequence", "level", "generation", "table_id");
+        Arguments arguments =
+                Arguments.ofQuery(exchange, "producer", "sequence", "level", "generation", "incarnation", "table_id");
         Deadline deadline = arguments.deadline();
         String producer = arguments.has("producer") ? arguments.text("producer") : "";
         if (producer.isEmpty()
-                && (arguments.has("producer") || arguments.has("sequence") || arguments.has("generation"))) {
-            throw Arguments.invalid("A sequence or generation needs a producer ID that is not empty");
+                && (arguments.has("producer")
+                        || arguments.has("sequence")
+                        || arguments.has("generation")
+                        || arguments.has("incarnation"))) {
+            throw Arguments.invalid("A sequence, generation or incarnation needs a producer ID that is not empty");
         }
         long sequence = producer.isEmpty() ? 0 : arguments.number("sequence", Long.MAX_VALUE - 1);
         int generation = arguments.has("generation") ? (int) arguments.number("generation", Integer.MAX_VALUE) : 0;
@@ -87,7 +91,8 @@ public final class WriteEndpoints {
         return new NamedWrite(
                 services,
                 placement,
-                new NamedWrite.Terms(producer, sequence, generation, level, exchange.access(), deadline),
+                new NamedWrite.Terms(
+                        producer, sequence, generation, incarnationOf(arguments), level, exchange.access(), deadline),
                 new NamedRows(schema -> decode(exchange, schema)));
     }
 
@@ -112,7 +117,8 @@ public final class WriteEndpoints {
     }
 
     private void status(Exchange exchange, List<String> names) throws IOException {
-        Arguments arguments = Arguments.ofBody(exchange, "producer", "sequence", "generation", "table_id");
+        Arguments arguments =
+                Arguments.ofBody(exchange, "producer", "sequence", "generation", "holder", "incarnation", "table_id");
         Deadline deadline = arguments.deadline();
         TableDefinition table = services.tables()
                 .byNameOrId(names.getFirst(), arguments.tableId(), deadline)
@@ -128,6 +134,8 @@ public final class WriteEndpoints {
                                 arguments.has("generation")
                                         ? (int) arguments.number("generation", Integer.MAX_VALUE - 1)
                                         : null,
+                                arguments.has("holder") ? (int) arguments.number("holder", Integer.MAX_VALUE) : 0,
+                                incarnationOf(arguments),
                                 deadline.remainingMillis()),
                         exchange.access())
                 .join();
@@ -138,7 +146,14 @@ public final class WriteEndpoints {
         } else if (status.level() != null) {
             body.put("fence", status.level().label());
         }
-        Json.send(
-                exchange, 200, body.put("next_sequence", status.nextSequence()).put("generation", status.generation()));
+        body.put("next_sequence", status.nextSequence()).put("generation", status.generation());
+        if (arguments.has("holder") || arguments.has("incarnation")) {
+            body.put("incarnation", status.incarnation()).put("held", status.held());
+        }
+        Json.send(exchange, 200, body);
+    }
+
+    private static long incarnationOf(Arguments arguments) {
+        return arguments.has("incarnation") ? arguments.number("incarnation", Long.MAX_VALUE) : 0;
     }
 }

@@ -197,9 +197,7 @@ public final class WriteGateway implements RowWriter {
         Deadline deadline = Deadline.afterMillis(Math.min(FENCE_MILLIS, request.timeoutMillis() / 2));
         catalog.sealNow(request.tableId());
         return logs.awaitDurable(request.tableId(), partition, deadline)
-                .handle((_, failure) -> failure == null
-                        ? new WriteStatus(false, Level.DURABLE, null, status.nextSequence(), status.generation())
-                        : status);
+                .handle((_, failure) -> failure == null ? status.withLevel(Level.DURABLE) : status);
     }
 
     /** Follows a written batch to a level. */
@@ -361,12 +359,7 @@ public final class WriteGateway implements RowWriter {
         }
 
         CompletableFuture<List<Integer>> ask(String nodeId) {
-            StatusRequest timed = new StatusRequest(
-                    request.tableId(),
-                    ProducerNames.of(principal, request.producer()),
-                    request.sequence(),
-                    request.generation(),
-                    deadline.remainingMillis());
+            StatusRequest timed = request.by(principal, deadline.remainingMillis());
             return node.peers()
                     .call(nodeId, method, timed, deadline.remainingMillis())
                     .thenApply(status -> {

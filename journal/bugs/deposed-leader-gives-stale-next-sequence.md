@@ -1,0 +1,11 @@
+# A deposed leader gave a stale `next_sequence`
+
+**Found by** an independent tester (a model), once, in a record of requests: `FENCED` with sequence 375 after 382 had been acknowledged.
+
+**Cause.** Of the conflicts only a gap needed the leader's lease. The others are true for good, but they all carry `next_sequence`, which the manual tells callers to go on from.
+
+**Fix.** Every conflict needs the lease. A leader without one says `UNAVAILABLE`, and the write goes to its successor.
+
+**Cost.** None beyond that retry. A `written` status of a durable batch is still given without the lease, so its `next_sequence` may be low; a write under that is refused, never lost.
+
+**Test.** `HoldersTest.aDeposedLeaderNamesNoNextSequence`.

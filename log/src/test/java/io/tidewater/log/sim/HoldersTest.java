@@ -1,0 +1,246 @@
+package io.tidewater.log.sim;
+
+import static io.tidewater.log.sim.World.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.protocol.StatusRequest;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.core.protocol.WriteRequest;
+import io.tidewater.core.protocol.WriteStatus;
+import io.tidewater.log.sim.Requests.Listener;
+import io.tidewater.log.sim.Requests.Reply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Several holders of one producer ID. {@link Promises} sees to it that what a holder is told stays true. */
+class HoldersTest {
+    private static final String ID = "p";
+
+    @Test
+    void eachHearsTheTruthOfItsOwnBatchesWhateverIsLostLateOrRepeated() {
+        new Seeds("log", "HoldersTest", seed -> new Run(seed).play()).runFromProperties(150);
+    }
+
+    @Test
+    void aBatchThatALaterGenerationWroteIsNotTheCallers() {
+        Scene scene = new Scene(1);
+        assertThat(status(scene, 0, 0).value().written()).isFalse();
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 1, 0);
+
+        assertThat(status(scene, 0, 0).value().written()).isFalse();
+        assertThat(status(scene, 0, 1).value().written()).isTrue();
+    }
+
+    @Test
+    void whatIsTooOldToTellIsUnknown() {
+        Scene scene = new Scene(1);
+        for (int batch = 0; batch < 40; batch++) {
+            write(scene, scene.world.promises.newWrite(0, ID, batch, 1), batch + 1, 0);
+        }
+
+        assertThat(status(scene, 3, 1).problem().outcome()).isEqualTo(Outcome.UNKNOWN);
+        assertThat(status(scene, 3, 40).value().written()).isTrue();
+        assertThat(status(scene, 8, 8).value().written()).isFalse();
+        assertThat(status(scene, 8, 9).value().written()).isTrue();
+    }
+
+    @Test
+    void aDeposedLeaderNamesNoNextSequence() {
+        Scene scene = new Scene(1);
+        status(scene, 0, 0);
+        scene.world.isolate(scene.node(0));
+        scene.controller.unreachable.add("n0");
+        scene.scheduler.runFor(2_000);
+        write(scene, scene.world.promises.newWrite(0, ID, 0, 1), 1, 0);
+
+        Write late = scene.world.promises.newWrite(0, ID, 0, 1);
+        Reply<WriteAck> reply =
+                scene.ask(listener -> scene.requests.write(scene.node(0), late, 0, Level.REPLICATED, listener));
+
+        assertThat(reply.is(ErrorCode.UNAVAILABLE)).isTrue();
+    }
+
+    private static Reply<WriteStatus> status(Scene scene, long sequence, int generation) {
+        return status(scene, new StatusRequest(TABLE, ID, sequence, generation, 700));
+    }
+
+    private static Reply<WriteStatus> status(Scene scene, StatusRequest request) {
+        return scene.ask(listener -> scene.requests.status(scene.world.leader(0), request, listener));
+    }
+
+    private static Reply<WriteAck> write(Scene scene, Write write, int generation, long incarnation) {
+        WriteRequest request = new WriteRequest(
+                TABLE, 0, ID, write.sequence, generation, incarnation, Level.REPLICATED, 700, write.batch);
+        return scene.ask(
+                (Listener<WriteAck> listener) -> scene.requests.write(scene.world.leader(0), write, request, listener));
+    }
+
+    private static final class Run {
+        private final Scene scene = new Scene(1);
+        private final Promises promises = scene.world.promises;
+        private final SplittableRandom random;
+        private final List<Holder> holders = new ArrayList<>();
+        private final List<Write> writes = new ArrayList<>();
+        private final List<Supplier<?>> delayed = new ArrayList<>();
+        private final Map<List<Long>, Holder> generations = new HashMap<>();
+        private int started;
+        private int restores;
+
+        Run(long seed) {
+            random = new SplittableRandom(seed);
+            IntStream.range(0, 2).forEach(_ -> holders.add(new Holder(++started)));
+        }
+
+        long play() {
+            for (int step = 0; step < 200; step++) {
+                int dice = random.nextInt(100);
+                if (dice < 70) {
+                    holders.get(random.nextInt(2)).act();
+                } else if (dice < 84 && !delayed.isEmpty()) {
+                    deliver(random.nextInt(delayed.size()));
+                } else if (dice >= 84) {
+                    disturb(dice - 84);
+                }
+            }
+            while (!delayed.isEmpty()) {
+                deliver(0);
+            }
+            return writes.stream().filter(write -> write.position != 0).count();
+        }
+
+        private void deliver(int index) {
+            var _ = delayed.remove(index).get();
+        }
+
+        private void disturb(int kind) {
+            switch (kind) {
+                case 0, 1 -> scene.controller.elect(0, "n" + random.nextInt(3));
+                case 2 -> restartAll(() -> {});
+                case 3, 4 ->
+                    restartAll(() -> {
+                        promises.forgetAllBut(scene.lake.durable(TABLE));
+                        scene.controller.restore(5_000 * ++restores);
+                    });
+                case 5, 6 -> scene.lake.seals = _ -> false;
+                case 7, 8, 9 -> {
+                    scene.lake.seals = _ -> true;
+                    scene.scheduler.runFor(1_000);
+                }
+                default -> holders.set(random.nextInt(2), new Holder(++started));
+            }
+            scene.settle();
+        }
+
+        private void restartAll(Runnable meanwhile) {
+            scene.lake.seals = _ -> false;
+            scene.world.nodes.forEach(SimNode::kill);
+            // The model's catalog does not refuse an earlier incarnation's seals, so those under way end first.
+            scene.scheduler.runFor(1_000);
+            meanwhile.run();
+            scene.world.nodes.forEach(SimNode::start);
+        }
+
+        /** Null if the request or its reply is lost. Either way a copy of the request may arrive later. */
+        private <T> Reply<T> send(Supplier<Reply<T>> request) {
+            if (random.nextInt(3) == 0) {
+                delayed.add(request);
+            }
+            Reply<T> reply = random.nextInt(4) == 0 ? null : request.get();
+            return random.nextInt(5) == 0 ? null : reply;
+        }
+
+        /** Follows docs/http.md, and never gives up on an ID that it has lost. */
+        private final class Holder {
+            private final int number;
+            private int generation;
+            private long incarnation;
+            private long next = -1;
+            private Write open;
+
+            Holder(int number) {
+                this.number = number;
+            }
+
+            void act() {
+                if (next < 0) {
+                    take();
+                } else if (open != null && random.nextBoolean()) {
+                    settle();
+                } else {
+                    attempt();
+                }
+            }
+
+            private void take() {
+                WriteStatus status = ask(StatusRequest.UNUSED_SEQUENCE);
+                if (status != null) {
+                    adopt(status);
+                }
+                if (status != null && status.held()) {
+                    writes.stream()
+                            .filter(write -> write.position == 0)
+                            .forEach(write -> promises.settledAsNotWritten(write, "an opening"));
+                }
+            }
+
+            private void attempt() {
+                if (open == null) {
+                    open = promises.newWrite(0, ID, next, 1);
+                    writes.add(open);
+                }
+                Write write = open;
+                int sentGeneration = generation;
+                long sentIncarnation = incarnation;
+                Reply<WriteAck> reply = send(() -> write(scene, write, sentGeneration, sentIncarnation));
+                if (reply != null && reply.problem() == null) {
+                    open = null;
+                    next++;
+                }
+            }
+
+            private void settle() {
+                WriteStatus status = ask(open.sequence);
+                if (status == null) {
+                    return;
+                }
+                if (status.written()) {
+                    promises.settledAsWritten(
+                            open, status.token().marks().getFirst().position());
+                    next++;
+                } else {
+                    promises.settledAsNotWritten(open, "a status call");
+                    if (status.held()) {
+                        adopt(status);
+                    }
+                }
+                open = null;
+            }
+
+            private WriteStatus ask(long sequence) {
+                StatusRequest request = new StatusRequest(TABLE, ID, sequence, generation, number, incarnation, 700);
+                Reply<WriteStatus> reply = send(() -> status(scene, request));
+                return reply == null ? null : reply.value();
+            }
+
+            private void adopt(WriteStatus status) {
+                generation = status.generation();
+                incarnation = status.incarnation();
+                if (status.held()) {
+                    next = status.nextSequence();
+                    assertThat(generations.computeIfAbsent(List.of(incarnation, (long) generation), _ -> this))
+                            .as("the holder of generation %d", generation)
+                            .isSameAs(this);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+"""The client against a network that loses, delays and repeats its requests."""
+
+import contextlib
+import functools
+import random
+
+import pytest
+
+from tidewater import Client, TidewaterError
+from tidewater.transport import Transport
+
+
+class Network:
+    """Stands in for `Transport.send`. What it holds back arrives when `deliver` is called."""
+
+    def __init__(self, monkeypatch, seed):
+        self.random = random.Random(seed)
+        self.loss = 0.0
+        self.delayed = []
+        send = Transport.send
+        monkeypatch.setattr(Transport, "send", lambda *a, **named: self.carry(functools.partial(send, *a, **named)))
+
+    def carry(self, request):
+        if self.random.random() >= self.loss:
+            return request()
+        if self.random.random() < 0.6:
+            self.delayed.append(request)
+        if self.random.random() < 0.5:
+            with contextlib.suppress(TidewaterError):
+                request()
+        # A hint beyond the timeout ends the call, so that no clock decides how often it is repeated.
+        hint = self.random.choice([1, 1_000_000])
+        raise TidewaterError("UNAVAILABLE", "No answer", outcome="unknown", retry_after_ms=hint)
+
+    def deliver(self):
+        self.random.shuffle(self.delayed)
+        for _ in range(min(2, len(self.delayed))):
+            with contextlib.suppress(TidewaterError):
+                self.delayed.pop()()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_two_holders_of_one_id_hear_the_truth_and_only_the_later_one_writes(client, table, monkeypatch, seed):
+    client.query(f"CREATE TABLE {table} (id INTEGER) WITH (partitions = 1)")
+    network = Network(monkeypatch, seed)
+    holders, acknowledged = [], []
+    for number in range(60):
+        network.deliver()
+        network.loss = 0.5
+        if not holders or network.random.random() < 0.2:
+            holders = [*holders[-1:], persist(lambda: client.producer(table, "job"))]
+        holder = network.random.choice(holders)
+        try:
+            ack = holder.write([{"id": number}])
+        except TidewaterError as error:
+            assert error.code != "FENCED" or holder is not holders[-1]
+            if network.random.random() < 0.4:
+                holders = [holder, persist(lambda: client.producer(table, "job"))]
+                network.loss = 0
+                holders[-1].write([{"id": -1}])
+            ack = persist(holder.settle)
+        else:
+            assert holder is holders[-1]
+        if ack:
+            acknowledged.append(number)
+    network.loss = 0
+    while network.delayed:
+        network.deliver()
+
+    written = client.query(f"SELECT id FROM {table} WHERE id >= 0 ORDER BY _position").arrow["id"].to_pylist()
+    assert written == acknowledged != []
+
+
+def persist(call):
+    while True:
+        try:
+            return call()
+        except TidewaterError as error:
+            if not error.is_transient:
+                raise
+
+
+@pytest.mark.parametrize(
+    ("sql", "outcome", "attempts"),
+    [
+        ("PURGE TABLE t", "unknown", 1),
+        ("/* /* */ select */ PURGE TABLE t", "unknown", 1),
+        ("DROP TABLE t", None, 1),
+        ("DROP TABLE t", "not_written", 2),
+        ("-- drop\n(SELECT 1)", "unknown", 2),
+    ],
+)
+def test_only_reads_and_what_had_no_effect_are_sent_again(monkeypatch, sql, outcome, attempts):
+    failures = [TidewaterError("NOT_FOUND", "The second"), TidewaterError("UNAVAILABLE", "The first", outcome=outcome)]
+
+    def fail(*_, **__):
+        raise failures.pop()
+
+    monkeypatch.setattr(Transport, "send", fail)
+    with pytest.raises(TidewaterError):
+        Client().query(sql)
+
+    assert len(failures) == 2 - attempts
