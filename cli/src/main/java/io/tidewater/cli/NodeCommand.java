@@ -2,6 +2,7 @@ package io.tidewater.cli;
 
 import io.tidewater.cli.output.TextTable;
 import io.tidewater.server.Node;
+import io.tidewater.server.NodeRuns;
 import io.tidewater.server.PromptThreads;
 import io.tidewater.spi.node.Setting;
 import java.io.IOException;
@@ -35,7 +36,7 @@ final class NodeCommand extends Subcommand {
             return 0;
         }
         Map<String, String> settings = given.values();
-        Node node = Node.start(settings);
+        NodeRuns node = NodeRuns.start(settings);
         PromptThreads.start(settings);
         node.whenFailed().thenAccept(cause -> {
             LoggerFactory.getLogger(NodeCommand.class).error("The node cannot go on", cause);

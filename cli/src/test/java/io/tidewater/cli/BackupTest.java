@@ -9,6 +9,7 @@ import io.tidewater.core.Deadline;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class BackupTest {
     void aBusyClusterIsRestoredElsewhereAndAMissingFileStopsOnlyItsTable() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory.resolve("cluster"), 3, Map.of("gc.grace", "100ms"))) {
             LocalCluster processes = cluster.processes();
-            for (String table : List.of("bills", "rootless", "stateless")) {
+            for (String table : List.of("bills", "rootless", "stateless", "pointless")) {
                 cluster.sql("CREATE TABLE %s (n INTEGER) WITH (partitions = 2)".formatted(table));
                 insert(cluster, table, 1);
             }
@@ -43,7 +44,7 @@ class BackupTest {
             int durable = backUpWhileWriting(cluster);
 
             assertThat(run("restore").err()).contains("is in use");
-            Path file = fileOf("", ".parquet");
+            Path file = fileOf(".parquet");
             byte[] whole = Files.readAllBytes(file);
             Files.write(file, new byte[whole.length]);
             assertThat(run("restore", "--set", "store.prefix=new").err()).contains(file + " is missing or damaged");
@@ -52,6 +53,7 @@ class BackupTest {
 
             String root = delete(cluster, "rootless", ".root");
             String delta = delete(cluster, "stateless", ".delta");
+            String pointer = delete(cluster, "pointless", "/pointer");
             processes.plan().nodeIds().forEach(processes::wipe);
             processes.replan(3, Map.of("store.prefix", "new"));
             cluster.up();
@@ -64,7 +66,7 @@ class BackupTest {
                     .hasToString("[[%d,%<d,1]]".formatted(count));
             insert(cluster, "bills", 0);
             String failures = "";
-            while (!failures.contains(root) || !failures.contains(delta)) {
+            while (!failures.contains(root) || !failures.contains(delta) || !failures.contains(pointer)) {
                 Thread.sleep(200);
                 failures = cluster.sql("SELECT error FROM system.failures").toString();
             }
@@ -112,7 +114,6 @@ class BackupTest {
                         "SELECT printf('%%016x', table_id) FROM system.tables WHERE name = '%s'".formatted(table))
                 .at("/rows/0/0")
                 .asText();
-        String key = directory.resolve("backup").relativize(fileOf(id, suffix)).toString();
         Roster.StoreEntry store = cluster.processes().roster().store();
         try (StoreClient client = new StoreClient(
                 new Settings(Map.of(
@@ -123,13 +124,27 @@ class BackupTest {
                         "store.secret_key",
                         store.secretKey())),
                 new Metrics())) {
-            client.store().delete(List.of("new/" + key), Deadline.afterMillis(60_000));
+            Deadline deadline = Deadline.afterMillis(60_000);
+            String key = client.store().list("new/tables/" + id, "", deadline).stream()
+                    .map(ObjectStore.Entry::key)
+                    .filter(name -> name.endsWith(suffix))
+                    .max(String::compareTo)
+                    .orElseThrow();
+            // A version's root is there under the backup's name too.
+            String stem = suffix.equals(".root") ? key.substring(0, key.lastIndexOf('-')) : key;
+            client.store()
+                    .delete(
+                            client.store().list(stem, "", deadline).stream()
+                                    .map(ObjectStore.Entry::key)
+                                    .filter(name -> name.endsWith(suffix))
+                                    .toList(),
+                            deadline);
+            return stem;
         }
-        return key;
     }
 
-    private Path fileOf(String tableId, String suffix) throws IOException {
-        try (Stream<Path> files = Files.walk(directory.resolve("backup/tables").resolve(tableId))) {
+    private Path fileOf(String suffix) throws IOException {
+        try (Stream<Path> files = Files.walk(directory.resolve("backup/tables"))) {
             return files.filter(file -> file.toString().endsWith(suffix))
                     .max(Path::compareTo)
                     .orElseThrow();

@@ -6,6 +6,7 @@ import io.tidewater.control.plan.Load;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.Identity;
 import io.tidewater.control.store.Joining;
+import io.tidewater.control.store.Place;
 import io.tidewater.control.store.RecordCheck;
 import io.tidewater.control.store.RecordKeeper;
 import io.tidewater.core.Deadline;
@@ -18,6 +19,7 @@ import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.ObjectStore;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +41,9 @@ public final class ControlPart implements AutoCloseable {
             ControlSettings.STEADY_AFTER,
             ControlSettings.LOG_NODES,
             ControlSettings.SNAPSHOT_EVERY);
+
+    /** What a restore waits for, if its only fault is that the store's cluster may be running elsewhere. */
+    public static final String UNPROVED_RESTORE = RecordKeeper.UNPROVED;
 
     public static final String DECLARE_GONE_RISK =
             "Recovery stops waiting for this node's disk. If another replica has also lost its disk or has an old one,"
@@ -79,20 +84,31 @@ public final class ControlPart implements AutoCloseable {
         this.service = service;
     }
 
-    /** @param logIncarnation gives the incarnation of the partition logs on this node's disk, or 0 if it has none */
+    /**
+     * @param listening the native address, on which this node listens already
+     * @param logIncarnation gives the incarnation of the partition logs on this node's disk, or 0 if it has none
+     */
     public static ControlPart start(
             NodeContext context,
             Member self,
+            InetSocketAddress listening,
             ObjectStore store,
             Supplier<DurableTables> tables,
             LongSupplier logIncarnation) {
         return start(
-                context, self, store, tables, logIncarnation, new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS));
+                context,
+                self,
+                Place.of(listening),
+                store,
+                tables,
+                logIncarnation,
+                new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS));
     }
 
     static ControlPart start(
             NodeContext context,
             Member self,
+            String place,
             ObjectStore store,
             Supplier<DurableTables> tables,
             LongSupplier logIncarnation,
@@ -101,7 +117,7 @@ public final class ControlPart implements AutoCloseable {
         addresses.forEach(context.peers()::locate);
         List<String> voters = List.copyOf(addresses.keySet());
         ControllerService service = null;
-        Joining joining = new Joining(context, store, voters);
+        Joining joining = new Joining(context, store, voters, place);
         CompletableFuture<Identity> seated = joining.proved();
         ControllerLink link = new ControllerLink(
                 voters.contains(self.id()) ? self : Duties.without(self, Member.Role.CONTROLLER),
@@ -137,6 +153,11 @@ public final class ControlPart implements AutoCloseable {
 
     public Cluster cluster() {
         return link;
+    }
+
+    /** Completes when a restore has replaced the incarnation that this run has lived in. No other will let it in. */
+    public CompletableFuture<Void> whenReplaced() {
+        return link.whenReplaced();
     }
 
     /** Takes the rows a second in the partitions that this node leads, by which leaders are balanced. */
@@ -207,7 +228,7 @@ public final class ControlPart implements AutoCloseable {
 
     /** Lets a restore go ahead, and nodes join, although logs or nodes of another incarnation survive. See {@link #DISCARD_LOGS_RISK}. */
     public CompletableFuture<Void> discardLogs(Deadline deadline) {
-        return link.request(new Command.DiscardLogs(), deadline);
+        return link.discardLogs(deadline);
     }
 
     /**

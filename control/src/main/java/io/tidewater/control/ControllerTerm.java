@@ -21,8 +21,10 @@ import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Peers;
 import io.tidewater.spi.objects.ObjectStore;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -170,7 +172,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
         String waitingFor = answer.waitingFor();
         return waitingFor == null || trouble == null
                 ? answer
-                : Answer.waiting("%s (%s)".formatted(waitingFor, trouble));
+                : answer.withWaitingFor("%s (%s)".formatted(waitingFor, trouble));
     }
 
     void end() {
@@ -230,6 +232,11 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
     @Override
     public boolean isInDoubt() {
         return inDoubt;
+    }
+
+    @Override
+    public Map<String, String> places() {
+        return call(current -> CompletableFuture.completedFuture(current.places()));
     }
 
     @Override
@@ -299,6 +306,7 @@ final class ControllerTerm implements Controller.Effects, RecordKeeper.Leader {
                 around.context().settings().get(ControlSettings.VOTERS),
                 around.times(),
                 Deadline::nowMillis,
+                InstantSource.system(),
                 new SecureRandom()));
         long earlierStepMillis = lookedAtMillis;
         while (!ended) {

@@ -5,9 +5,12 @@ import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
 import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
@@ -130,6 +133,25 @@ class DefinitionsTest extends ClusterFixture {
         nodes.catalog.failure = null;
         nodes.create(Tables.table(13, "good", 3));
         assertThat(nodes.current().tables()).containsOnlyKeys(11L, 13L);
+    }
+
+    @Test
+    void anEditThatTheOutageHasCaughtHalfWayIsOfUnknownOutcome() {
+        startWithTable();
+        nodes.catalog.failure = ErrorCode.UNAVAILABLE;
+        CompletableFuture<Void> started = nodes.cluster("n1").createTable(Tables.table(12, "notes", 3), soon());
+        await("it is in the record", () -> nodes.record().tables().size() == 2);
+        nodes.store.setDown(true);
+
+        assertThatThrownBy(() -> get(started))
+                .hasMessageContaining("has started")
+                .isInstanceOfSatisfying(
+                        TidewaterException.class,
+                        failure -> assertThat(failure.problem().outcome()).isEqualTo(Outcome.UNKNOWN));
+
+        nodes.catalog.failure = null;
+        nodes.store.setDown(false);
+        nodes.awaitState("it is made", state -> state.tables().containsKey(12L));
     }
 
     @Test

@@ -17,8 +17,15 @@ final class FakeCatalog implements DurableTables {
     final Map<Long, TableDefinition> definitions = new ConcurrentHashMap<>();
     final Map<Long, Long> incarnations = new ConcurrentHashMap<>();
     final Set<Long> dropped = ConcurrentHashMap.newKeySet();
+    final Set<Long> created = ConcurrentHashMap.newKeySet();
     final AtomicInteger attempts = new AtomicInteger();
     volatile ErrorCode failure;
+
+    @Override
+    public void create(TableDefinition table, long incarnation, Deadline deadline) {
+        created.add(table.id());
+        define(table, incarnation, deadline);
+    }
 
     @Override
     public int define(TableDefinition table, long incarnation, Deadline deadline) {

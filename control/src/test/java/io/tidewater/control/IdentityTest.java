@@ -9,11 +9,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.control.store.RecordStore;
+import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -111,6 +115,89 @@ class IdentityTest extends ClusterFixture {
         nodes.store.delete(List.of(RECORD), soon());
         await("the record is back", () -> nodes.store.get(RECORD, soon()).isPresent());
         assertThat(record().get("clusterId").asLong()).isEqualTo(clusterId);
+    }
+
+    @Test
+    void emptyNodesDoNotReplaceAClusterOfAnEarlierReleaseUnasked() throws IOException {
+        startWithTable();
+        nodes.loseDisks(VOTERS);
+        ObjectNode old = record().remove(List.of("clusterId", "voters", "claim", "places"));
+        nodes.store.put(RECORD, old.toString().getBytes(UTF_8), soon());
+
+        nodes.start(VOTERS);
+
+        nodes.awaitWaitingFor("n1", "nothing proves that the store's cluster has stopped");
+        assertThat(record()).isEqualTo(old);
+    }
+
+    @Test
+    void tablesWithoutARecordAreNoEmptyStoreAndPuttingItBackEndsTheWait() throws IOException {
+        startWithTable();
+        nodes.loseDisks(VOTERS);
+        byte[] record = nodes.store.get(RECORD, soon()).orElseThrow().bytes();
+        nodes.store.delete(List.of(RECORD), soon());
+        nodes.store.put("tables/000000000000000b/pointer", new byte[1], soon());
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", RECORD + " is missing");
+        nodes.store.put(RECORD, record, soon());
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L);
+    }
+
+    @Test
+    void oldFoldersStayOutOfABackupThatIsRestoredInPlace() throws IOException {
+        startWithTable();
+        await("all have joined", () -> VOTERS.stream().allMatch(id -> Files.exists(root.resolve(id + "/membership"))));
+        nodes.killAll();
+        plant(nodes.record(), Instant.now());
+
+        nodes.start(VOTERS);
+        VOTERS.forEach(id -> nodes.awaitWaitingFor(id, "does not hold that cluster"));
+    }
+
+    @Test
+    void aNodeThatHasRunSinceTheFirstStartStaysOutOfARestoredBackup() throws IOException {
+        nodes.start("n4");
+        startWithTable();
+        get(nodes.cluster("n4").refresh(soon()));
+        nodes.loseDisks(VOTERS);
+        plant(nodes.record(), Instant.now());
+
+        nodes.start(VOTERS);
+        get(nodes.part("n1").discardLogs(soon()));
+
+        nodes.awaitWaitingFor("n4", "empty the folder of node n4");
+        assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
+    }
+
+    @Test
+    void aBackupStartsAboveTheEpochsOfItsEarlierRestoresAndOfItsOwnCluster() throws IOException {
+        startWithTable();
+        ClusterRecord backup = nodes.record();
+        Instant takenAt = Instant.now();
+        int first = restore(backup, takenAt);
+        assertThat(restore(backup, takenAt)).isGreaterThan(first);
+
+        // This one's ceiling is ahead of the clock, and its cluster goes on just above that after losing its disks.
+        backup = nodes.record();
+        assertThat(restore(backup, Instant.now().minusSeconds(100))).isGreaterThan(backup.epochCeiling() + 100);
+    }
+
+    /** Returns the first epoch. */
+    private int restore(ClusterRecord backup, Instant takenAt) throws IOException {
+        nodes.loseDisks(VOTERS);
+        plant(backup, takenAt);
+        nodes.start(VOTERS);
+        return Tables.assignments(nodes.awaitLeaders())
+                .mapToInt(Assignment::epoch)
+                .min()
+                .orElseThrow();
+    }
+
+    private void plant(ClusterRecord backup, Instant takenAt) {
+        nodes.store.delete(List.of(RECORD), soon());
+        new RecordStore(nodes.store).plant(backup, takenAt);
     }
 
     private ObjectNode record() {

@@ -3,13 +3,17 @@ package io.tidewater.control;
 import static io.tidewater.control.TestCluster.VOTERS;
 import static io.tidewater.control.TestCluster.get;
 import static io.tidewater.control.TestCluster.soon;
+import static io.tidewater.spi.testing.Waiting.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.core.ErrorCode;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class RestoreTest extends ClusterFixture {
@@ -79,10 +83,72 @@ class RestoreTest extends ClusterFixture {
         assertThat(after.tables()).containsOnlyKeys(11L, 12L);
     }
 
+    @Test
+    void aRunThatOutlivesARestoreHearsNothingOfItAndOnlyANewOneJoins() throws IOException {
+        startWithTable();
+        nodes.start("n4");
+        ClusterState before = get(nodes.cluster("n4").refresh(soon()));
+        List<Long> heard = new CopyOnWriteArrayList<>();
+        nodes.cluster("n4").subscribe(state -> heard.add(state.incarnation()));
+        nodes.loseDisks(VOTERS);
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "logs that survive on n4");
+
+        get(nodes.part("n4").discardLogs(soon()));
+        get(nodes.part("n4").whenReplaced());
+
+        assertThat(nodes.awaitLeaders().members()).containsOnlyKeys(VOTERS);
+        assertThat(nodes.cluster("n4").holdsLease()).isFalse();
+        assertThat(heard).containsOnly(before.incarnation());
+        nodes.kill("n4");
+        nodes.start("n4");
+        assertThat(get(nodes.cluster("n4").refresh(soon())).incarnation()).isGreaterThan(before.incarnation());
+    }
+
+    @Test
+    void votersOnAnotherMachineWaitForAnOperatorAndThenThatMachineIsTheirs() throws IOException {
+        startWithTable();
+        loseAllDisks();
+        nodes.machine = "second";
+
+        nodes.start(VOTERS);
+        nodes.awaitWaitingFor("n1", "nothing proves that the store's cluster has stopped");
+        assertThat(nodes.record().incarnation()).isEqualTo(1);
+        get(nodes.part("n1").discardLogs(soon()));
+        assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(2);
+
+        nodes.killAll();
+        nodes.machine = "third";
+        nodes.start(VOTERS);
+        await(
+                "the record has the move",
+                () -> nodes.record().places().values().stream().allMatch(place -> place.startsWith("third")));
+        loseAllDisks();
+        nodes.start(VOTERS);
+        assertThat(nodes.awaitLeaders().incarnation()).isEqualTo(3);
+    }
+
+    @Test
+    void aRestoreCreatesOnlyTheTableThatWasBeingCreated() throws IOException {
+        startWithTable();
+        nodes.catalog.failure = ErrorCode.UNAVAILABLE;
+        nodes.cluster("n1").createTable(Tables.table(12, "notes", 3), soon());
+        await("the record has it", () -> nodes.record().tables().size() == 2);
+        loseAllDisks();
+        nodes.catalog.created.clear();
+        nodes.catalog.failure = null;
+
+        nodes.start(VOTERS);
+
+        assertThat(nodes.awaitLeaders().tables()).containsOnlyKeys(11L, 12L);
+        assertThat(nodes.catalog.created).containsOnly(12L);
+        await(
+                "the record no longer calls it new",
+                () -> nodes.record().createdTables().isEmpty());
+    }
+
     private void loseAllDisks() throws IOException {
         nodes.killAll();
-        for (String id : VOTERS) {
-            nodes.wipe(id);
-        }
+        nodes.loseDisks(VOTERS);
     }
 }

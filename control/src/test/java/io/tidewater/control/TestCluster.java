@@ -2,7 +2,9 @@ package io.tidewater.control;
 
 import static io.tidewater.spi.testing.Waiting.await;
 
+import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.control.store.RecordKeeper;
+import io.tidewater.control.store.RecordStore;
 import io.tidewater.core.Deadline;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Cluster;
@@ -22,6 +24,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,9 @@ final class TestCluster implements AutoCloseable {
 
     /** Nodes that have been given a store of their own. */
     final Map<String, MemoryObjectStore> otherStores = new ConcurrentHashMap<>();
+
+    /** Where nodes run from their next start. */
+    String machine = "first";
 
     private final Path root;
     private final Map<String, String> settings = new HashMap<>();
@@ -99,6 +105,7 @@ final class TestCluster implements AutoCloseable {
         ControlPart part = ControlPart.start(
                 node.context(),
                 self,
+                machine + " " + node.address(),
                 storeAsSeenBy(id),
                 () -> catalog,
                 () -> logs.getOrDefault(id, 0L),
@@ -119,16 +126,33 @@ final class TestCluster implements AutoCloseable {
     }
 
     void killAll() {
-        running.values().forEach(node -> node.node().close());
+        kill(List.copyOf(running.keySet()));
+    }
+
+    void kill(Collection<String> ids) {
+        List<Running> victims =
+                ids.stream().map(running::remove).filter(Objects::nonNull).toList();
+        victims.forEach(node -> node.node().close());
         try (ExecutorService closing = Executors.newCachedThreadPool()) {
-            running.values().forEach(node -> closing.execute(node.part()::close));
+            victims.forEach(node -> closing.execute(node.part()::close));
         }
-        running.clear();
     }
 
     void wipe(String id) throws IOException {
         FileUtils.deleteFully(root.resolve(id));
         logs.remove(id);
+    }
+
+    /** Kills those of them that run, all at once. */
+    void loseDisks(Collection<String> ids) throws IOException {
+        kill(ids);
+        for (String id : ids) {
+            wipe(id);
+        }
+    }
+
+    ClusterRecord record() {
+        return new RecordStore(store).find().orElseThrow();
     }
 
     void saveDisk(String id) throws IOException {

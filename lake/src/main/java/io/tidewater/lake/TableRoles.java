@@ -22,14 +22,14 @@ import java.util.function.ToLongFunction;
 /** Starts and stops this node's work for each table as the controller's decisions change. */
 final class TableRoles implements AutoCloseable {
     /** Every node follows every table, and seals whichever partitions it leads. */
-    private record Attendance(long incarnation, VersionTracker follower, TableSealer sealer) {
+    private record Attendance(VersionTracker follower, TableSealer sealer) {
         void close() {
             follower.close();
             sealer.close();
         }
     }
 
-    private record Office(long incarnation, long term, Committer committer, Upkeep upkeep) {
+    private record Office(long term, Committer committer, Upkeep upkeep) {
         void close() {
             upkeep.close();
             committer.close();
@@ -87,11 +87,9 @@ final class TableRoles implements AutoCloseable {
             return;
         }
         tables.forEach((tableId, table) -> {
-            if (!state.tables().containsKey(tableId) || table.incarnation() != state.incarnation()) {
+            if (!state.tables().containsKey(tableId)) {
                 tables.remove(tableId);
                 table.close();
-            }
-            if (!state.tables().containsKey(tableId)) {
                 table.follower().forget();
                 services.catalog().forget(tableId);
             }
@@ -100,8 +98,7 @@ final class TableRoles implements AutoCloseable {
             TablePlacement placement = state.tables().get(tableId);
             if (placement == null
                     || !placement.committer().equals(node.nodeId())
-                    || placement.committerTerm() != office.term()
-                    || office.incarnation() != state.incarnation()) {
+                    || placement.committerTerm() != office.term()) {
                 offices.remove(tableId);
                 office.close();
             }
@@ -115,7 +112,6 @@ final class TableRoles implements AutoCloseable {
             Attendance table = tables.computeIfAbsent(
                     tableId,
                     _ -> new Attendance(
-                            state.incarnation(),
                             new VersionTracker(tableId, node, services.catalog(), state, services.threads()),
                             new TableSealer(services, tableId, state.incarnation())));
             table.follower().update(state);
@@ -137,7 +133,7 @@ final class TableRoles implements AutoCloseable {
                 services.threads());
         CommitterTerm duty = new CommitterTerm(
                 tableId, node, services.cluster(), services.catalog(), committer, settings, services.threads());
-        return new Office(incarnation, placement.committerTerm(), committer, new Upkeep(duty, garbage));
+        return new Office(placement.committerTerm(), committer, new Upkeep(duty, garbage));
     }
 
     private Committer committer(long tableId) {

@@ -10,11 +10,14 @@ import io.tidewater.core.Deadline;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.lake.catalog.Incarnation;
+import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.Pointer;
 import io.tidewater.lake.testing.FaultyStore;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.SystemTable;
@@ -234,10 +237,39 @@ class HandoffTest {
                         .define(Tables.readings(6), 1, Deadline.afterMillis(1_000)))
                 .hasMessageContaining("incarnation 2");
 
-        cluster.setIncarnation(2);
-        cluster.publish();
+        cluster.restartInIncarnation(2);
         cluster.sealNow();
         cluster.awaitDurable();
+        cluster.assertAllDurable();
+    }
+
+    @Test
+    void aMissingPointerIsNamedAndNeverMadeAnewAndPuttingItBackMendsTheTable() {
+        start(2);
+        cluster.writeDurably(1, 5);
+        cluster.kill(0);
+        cluster.kill(1);
+        String key = Keys.pointer(Tables.ID);
+        byte[] pointer = cluster.store.get(key, deadline()).orElseThrow().bytes();
+        cluster.store.delete(List.of(key), deadline());
+        cluster.launch(0);
+        cluster.launch(1);
+        DurableTables tables = cluster.node(0).lake().durableTables();
+
+        tables.define(Tables.withColumns(Tables.readings(6), List.of(Tables.KEY, Tables.TIME)), 1, deadline());
+        tables.define(Tables.readings(6), 2, deadline());
+
+        assertThat(cluster.store.get(key, deadline())).isEmpty();
+        cluster.restartInIncarnation(2);
+        DurableTables restored = cluster.node(1).lake().durableTables();
+        assertThatThrownBy(() -> restored.durableEnds(Tables.ID, deadline())).hasMessageContaining(key + " is missing");
+
+        cluster.store.put(key, pointer, deadline());
+        assertThat(restored.durableEnds(Tables.ID, deadline())).anyMatch(end -> end.position() != 0);
+        assertThat(Pointer.fromBytes(
+                                cluster.store.get(key, deadline()).orElseThrow().bytes())
+                        .incarnation())
+                .isEqualTo(2);
         cluster.assertAllDurable();
     }
 

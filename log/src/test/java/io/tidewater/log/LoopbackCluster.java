@@ -254,6 +254,11 @@ final class LoopbackCluster implements AutoCloseable {
         }
 
         @Override
+        public void create(TableDefinition table, long incarnation, Deadline deadline) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public int define(TableDefinition table, long incarnation, Deadline deadline) {
             throw notForTheLog();
         }

@@ -64,7 +64,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One node: its parts, wired together and put behind its ports. */
+/** One run of a node, in one incarnation of the cluster: its parts, wired together and put behind its ports. */
 public final class Node implements AutoCloseable {
     /** Every setting that a node knows. */
     public static final List<Setting<?>> SETTINGS = Stream.of(
@@ -125,8 +125,13 @@ public final class Node implements AutoCloseable {
 
         ObjectsPart objects = own(ObjectsPart.start(context));
         ObjectStore store = objects.store();
-        control = own(
-                ControlPart.start(context, self, store, durableTables::join, () -> LogPart.incarnationOnDisk(context)));
+        control = own(ControlPart.start(
+                context,
+                self,
+                own.nativeAddress(),
+                store,
+                durableTables::join,
+                () -> LogPart.incarnationOnDisk(context)));
         Cluster cluster = control.cluster();
         objects.join(cluster, context.nodeId());
         context.background()
@@ -243,6 +248,16 @@ public final class Node implements AutoCloseable {
     /** Completes if the node can no longer be trusted with rows, as after a failed fsync. The process should then end. */
     public CompletableFuture<Throwable> whenFailed() {
         return log.whenFailed();
+    }
+
+    /** Completes when a restore has replaced this run's incarnation. Then {@link #abandon} it, and start another. */
+    CompletableFuture<Void> whenReplaced() {
+        return control.whenReplaced();
+    }
+
+    /** Stops without a handover, since nobody will go on with its logs. */
+    void abandon() {
+        closeAll(started);
     }
 
     /** A planned stop: it hands its partitions over and replicates what it has accepted. */

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -56,7 +57,7 @@ final class InProcessCluster implements AutoCloseable {
     private final Interposer interposer;
     private final StoreServer store;
     private final int firstPort;
-    private final Node[] nodes;
+    private final NodeRuns[] nodes;
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -70,13 +71,25 @@ final class InProcessCluster implements AutoCloseable {
 
     InProcessCluster(Path directory, Map<String, String> settings, Interposer interposer, int nodeCount)
             throws IOException {
-        this.nodes = new Node[nodeCount];
+        this(directory, settings, interposer, nodeCount, _ -> {});
+    }
+
+    /** {@code operator} acts once the nodes have been started, and before they must serve. */
+    InProcessCluster(
+            Path directory,
+            Map<String, String> settings,
+            Interposer interposer,
+            int nodeCount,
+            Consumer<InProcessCluster> operator)
+            throws IOException {
+        this.nodes = new NodeRuns[nodeCount];
         this.firstPort = TestPorts.take(nodeCount * PORTS_PER_NODE);
         this.directory = directory;
         this.settings = settings;
         this.interposer = interposer;
         store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
         IntStream.range(0, nodeCount).forEach(this::start);
+        operator.accept(this);
         IntStream.range(0, nodeCount).forEach(this::awaitServing);
         // A voter serves before it has heard from all the others, and could not vote if one of those stopped now.
         IntStream.range(0, NODES)
@@ -107,7 +120,7 @@ final class InProcessCluster implements AutoCloseable {
         }
         values.putAll(settings);
         values.putAll(ownSettings);
-        nodes[node] = Node.start(values, interposer);
+        nodes[node] = NodeRuns.start(values, interposer);
     }
 
     void stop(int node) {
@@ -127,6 +140,13 @@ final class InProcessCluster implements AutoCloseable {
                     .collect(Collectors.joining("\n"));
             throw new AssertionError(id(node) + " does not serve. The nodes say:\n" + health, e);
         }
+    }
+
+    /** Waits until the restore asks for it, and then gives the operator's word through this node. */
+    void discardLogs(int node) {
+        eventually(() -> send(request(0, "/health")).text().contains("discard"));
+        post(node, "/v1/cluster/discard-logs", Map.of("confirm", true, "timeout_ms", 120_000))
+                .ok();
     }
 
     String storeUrl() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ class ReleasedDataTest {
     Path directory;
 
     @ParameterizedTest(name = "{0}, with its disks: {1}")
-    @CsvSource({"0.1.0, true", "0.1.0, false", "0.2.0, true", "0.2.0, false", "0.3.0, true"})
+    @CsvSource({"0.1.0, true", "0.1.0, false", "0.2.0, true", "0.2.0, false", "0.3.0, true", "0.3.0, false"})
     void tablesViewsIndexesProducersAndTokensAreAllThere(String release, boolean withDisks) throws IOException {
         Path archive = ARCHIVES.resolve(release + ".zip");
         if (release.equals(System.getProperty("recordRelease")) && !Files.exists(archive)) {
@@ -48,7 +49,11 @@ class ReleasedDataTest {
         String durableCut = Files.readString(folder.resolve("cut"));
         int rows = withDisks ? ALL_ROWS : DURABLE_ROWS;
 
-        try (InProcessCluster cluster = new InProcessCluster(folder, SETTINGS)) {
+        // Nothing in an earlier release's store proves that its cluster has stopped.
+        Consumer<InProcessCluster> operator = withDisks ? _ -> {} : started -> started.discardLogs(0);
+
+        try (InProcessCluster cluster =
+                new InProcessCluster(folder, SETTINGS, Interposer.NONE, InProcessCluster.NODES, operator)) {
             assertThat(rowsOf(cluster, "SELECT count(*), sum(id), sum(price), max(ts), count(label) FROM t"))
                     .isEqualTo("[[%d,%d,%s,\"2027-01-03T10:00:00\",%d]]"
                             .formatted(rows, rows * (rows - 1) / 2, withDisks ? "56.25" : "50.00", rows));

@@ -20,6 +20,9 @@ public final class RestoreSimulation {
     static final RecordKeeper.Times TIMES = new RecordKeeper.Times(DefinitionsLease.WAIT_OUT_MILLIS);
 
     private static final List<Map<String, String>> ADDRESSES = List.of(Map.of("n1", "a:7402"), Map.of("n1", "b:7402"));
+    /** Two sites that run at one place are on a machine and its clone. */
+    private static final List<Map<String, String>> PLACES = List.of(Map.of("n1", "here"), Map.of("n1", "there"));
+
     private static final int FAULT_MILLIS = 120_000;
     private static final int RESTORE_MILLIS = 30_000;
 
@@ -41,7 +44,7 @@ public final class RestoreSimulation {
     private long run() {
         try (threads) {
             store.faultRate = scheduler.oneOf(List.of(0.0, 0.0, 0.1));
-            startSite(ADDRESSES.getFirst());
+            startSite(ADDRESSES.getFirst(), PLACES.getFirst());
             scheduler.every(2_000, 12_000, this::disturb);
             scheduler.every(100, 300, this::checkLeases);
             scheduler.runFor(FAULT_MILLIS);
@@ -50,10 +53,9 @@ public final class RestoreSimulation {
             store.faultRate = 0;
             sites.forEach(Site::loseVoters);
             scheduler.runFor(SharedStore.MAX_LATE_MILLIS);
-            Site last = startSite(
-                    store.record().voters().isEmpty()
-                            ? ADDRESSES.getFirst()
-                            : store.record().voters());
+            Site last = store.record().voters().isEmpty()
+                    ? startSite(ADDRESSES.getFirst(), PLACES.getFirst())
+                    : startSite(store.record().voters(), store.record().places());
             Invariant.PROGRESS_RESUMES.require(
                     scheduler.runUntil(last::hasDurableRows, RESTORE_MILLIS), () -> "Empty voters do not restore");
             scheduler.runFor(5_000);
@@ -61,8 +63,8 @@ public final class RestoreSimulation {
         }
     }
 
-    private Site startSite(Map<String, String> voters) {
-        sites.add(new Site(scheduler, store, threads, voters));
+    private Site startSite(Map<String, String> voters, Map<String, String> places) {
+        sites.add(new Site(scheduler, store, threads, voters, places));
         return sites.getLast();
     }
 
@@ -75,9 +77,9 @@ public final class RestoreSimulation {
         switch (scheduler.between(0, 7)) {
             case 0 -> {
                 site.loseVoters();
-                startSite(site.voters);
+                startSite(site.voters, site.places);
             }
-            case 1 -> startSite(scheduler.oneOf(ADDRESSES));
+            case 1 -> startSite(scheduler.oneOf(ADDRESSES), scheduler.oneOf(PLACES));
             case 2 -> site.pauseNode(millis);
             case 3 -> site.cutFromStore(millis);
             case 4 -> site.electLeader();
@@ -91,6 +93,7 @@ public final class RestoreSimulation {
         Invariant.ACKNOWLEDGED_ROWS_ARE_KEPT.require(
                 by.wasOverruled()
                         || (before.voters().equals(by.voters)
+                                && before.places().equals(by.places)
                                 && sites.stream()
                                         .noneMatch(
                                                 site -> site.incarnation() == before.incarnation() && site.isLive())),

@@ -27,6 +27,8 @@ import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.lang.reflect.Proxy;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 
@@ -40,6 +42,7 @@ final class Site implements RecordKeeper.Leader {
     private static final long LIVE_AFTER_MILLIS = 12_000;
 
     final Map<String, String> voters;
+    final Map<String, String> places;
 
     private final Scheduler scheduler;
     private final SharedStore store;
@@ -59,7 +62,13 @@ final class Site implements RecordKeeper.Leader {
     private int epoch;
     private int durableRows;
 
-    Site(Scheduler scheduler, SharedStore store, Threads threads, Map<String, String> voters) {
+    Site(
+            Scheduler scheduler,
+            SharedStore store,
+            Threads threads,
+            Map<String, String> voters,
+            Map<String, String> places) {
+        this.places = places;
         this.scheduler = scheduler;
         this.store = store;
         this.voters = voters;
@@ -135,6 +144,11 @@ final class Site implements RecordKeeper.Leader {
         return false;
     }
 
+    @Override
+    public Map<String, String> places() {
+        return places;
+    }
+
     /** No survivor is heard from, which is the worst case. */
     @Override
     public long prepareFounding(ClusterRecord stored, String objection) {
@@ -144,13 +158,17 @@ final class Site implements RecordKeeper.Leader {
 
     @Override
     public void adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+        tables.create(TABLE, record.incarnation(), soon());
         tables.define(TABLE, record.incarnation(), soon());
         Map<Long, TablePlacement> placed = Map.of(TABLE.id(), new TablePlacement(TABLE, List.of(), "n4", 1));
         state = new ControlState(
                 new ClusterState(record.version() + 1, record.incarnation(), Map.of(), placed),
                 List.of(),
                 Map.of(),
-                Ledger.EMPTY.withClusterId(record.clusterId()).withEpochCeiling(record.epochCeiling()));
+                Ledger.EMPTY
+                        .withClusterId(record.clusterId())
+                        .withEpochCeiling(record.epochCeiling())
+                        .withPlaces(places));
         epoch = epochFloor + 1;
         suspended = false;
         overruled = false;
@@ -173,7 +191,14 @@ final class Site implements RecordKeeper.Leader {
         overruled = false;
         noteTrouble();
         return new RecordKeeper(new RecordKeeper.Surroundings(
-                store, () -> tables, this, voters, RestoreSimulation.TIMES, scheduler::now, scheduler.random()));
+                store,
+                () -> tables,
+                this,
+                voters,
+                RestoreSimulation.TIMES,
+                scheduler::now,
+                InstantSource.fixed(Instant.EPOCH),
+                scheduler.random()));
     }
 
     private void stepKeeper() {

@@ -1,20 +1,27 @@
 package io.tidewater.cli.backup;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tidewater.control.store.ClusterRecord;
+import io.tidewater.core.Checksums;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.wire.Records;
 import io.tidewater.lake.commit.TableImages;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.spi.objects.ObjectStore;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,10 +29,19 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /** A backup on disk: {@code backup.json}, and under {@code tables/} the objects that it names. Any thread may fetch. */
 record BackupFolder(Path root) {
-    static final int FORMAT = 1;
+    static final int FORMAT = 2;
+
+    /** Releases before 0.4.0 wrote it. Its index has no checksum. */
+    private static final int UNCHECKED_FORMAT = 1;
+
+    /** How the index starts: with the CRC-32C of all bytes after this. */
+    private static final String SEAL = "{\"crc32c\":\"%08x\",";
+
+    private static final int SEAL_BYTES = SEAL.formatted(0).length();
 
     private static final ObjectMapper JSON = Records.configure(new ObjectMapper());
     private static final int RANGE_BYTES = 8 << 20;
@@ -61,15 +77,28 @@ record BackupFolder(Path root) {
         return root.resolve("tidewater-backup");
     }
 
+    /** An IllegalArgumentException says that it is damaged. */
     Optional<Index> index() throws IOException {
         if (!Files.exists(indexFile())) {
             return Optional.empty();
         }
-        Index index = JSON.readValue(indexFile().toFile(), Index.class);
-        if (index.format() != FORMAT) {
-            throw new IOException("This release cannot read a backup of format " + index.format());
+        byte[] bytes = Files.readAllBytes(indexFile());
+        try {
+            int format = JSON.readTree(bytes).path("format").asInt();
+            if (format != UNCHECKED_FORMAT && !Arrays.equals(bytes, sealed(bytes, SEAL_BYTES))) {
+                throw damagedIndex("its checksum does not match");
+            }
+            if (format > FORMAT) {
+                throw new IOException("This release cannot read a backup of format " + format);
+            }
+            return Optional.of(JSON.readValue(bytes, Index.class));
+        } catch (JacksonException | CharConversionException e) {
+            throw damagedIndex(e.getMessage());
         }
-        return Optional.of(index);
+    }
+
+    IllegalArgumentException damagedIndex(@Nullable String sign) {
+        return new IllegalArgumentException("The backup's file %s is damaged: %s".formatted(indexFile(), sign));
     }
 
     /** The earlier backup stays whole until this one has replaced it. */
@@ -79,7 +108,7 @@ record BackupFolder(Path root) {
                 sync(folder);
             }
         }
-        write(indexFile(), out -> out.write(JSON.writeValueAsBytes(index)));
+        write(indexFile(), out -> out.write(sealed(JSON.writeValueAsBytes(index), "{".length())));
         sync(root);
         try (Stream<Path> paths = Files.walk(Files.createDirectories(root.resolve("tables")))) {
             for (Path file : paths.filter(Files::isRegularFile).toList()) {
@@ -123,6 +152,15 @@ record BackupFolder(Path root) {
             throw new UncheckedIOException(e);
         }
         return checksum.getValue();
+    }
+
+    /** A JSON object with a seal in place of its first bytes. */
+    private static byte[] sealed(byte[] json, int replacedBytes) {
+        byte[] rest = Arrays.copyOfRange(json, Math.min(replacedBytes, json.length), json.length);
+        return ByteBuffer.allocate(SEAL_BYTES + rest.length)
+                .put(SEAL.formatted(Checksums.crc32c(rest)).getBytes(US_ASCII))
+                .put(rest)
+                .array();
     }
 
     private Path indexFile() {

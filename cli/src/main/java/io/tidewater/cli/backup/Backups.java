@@ -7,11 +7,12 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.catalog.TableStore;
 import io.tidewater.lake.commit.TableImages;
-import io.tidewater.lake.format.Keys;
 import io.tidewater.objects.s3.StoreClient;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -55,8 +56,7 @@ public final class Backups implements AutoCloseable {
             if (lock.tryLock() == null) {
                 throw new IOException("Another backup is writing to " + directory);
             }
-            Map<String, Long> held = new ConcurrentHashMap<>(
-                    folder.index().map(BackupFolder.Index::checksums).orElse(Map.of()));
+            Map<String, Long> held = new ConcurrentHashMap<>(checksumsIn(folder));
             for (int pass = 1; ; pass++) {
                 try {
                     return copy(folder, held);
@@ -81,14 +81,37 @@ public final class Backups implements AutoCloseable {
                 .gather(Gatherers.mapConcurrent(
                         PARALLEL_FILES, object -> upload(folder, object.getKey(), object.getValue())))
                 .forEach(_ -> {});
+        requireAgreement(folder, index);
         index.tables().forEach(images::install);
-        records.plant(index.cluster());
+        records.plant(index.cluster(), Instant.parse(index.takenAt()));
         return summarize(index, index.checksums().size());
     }
 
     @Override
     public void close() {
         client.close();
+    }
+
+    /** A backup with a damaged index is of no use, and must not keep the next from being taken. */
+    private static Map<String, Long> checksumsIn(BackupFolder folder) throws IOException {
+        try {
+            return folder.index().map(BackupFolder.Index::checksums).orElse(Map.of());
+        } catch (IllegalArgumentException _) {
+            return Map.of();
+        }
+    }
+
+    /** An earlier release's index has no checksum, but each table's version has one, and holds the definition too. */
+    private void requireAgreement(BackupFolder folder, BackupFolder.Index index) {
+        Map<Long, TableDefinition> stored = index.tables().stream()
+                .map(images::definitionIn)
+                .collect(Collectors.toMap(TableDefinition::id, table -> table));
+        for (TableDefinition table : index.cluster().tables()) {
+            TableDefinition other = stored.get(table.id());
+            if (other == null || (other.revision() >= table.revision() && !other.equals(table))) {
+                throw folder.damagedIndex("it does not agree with the files of table " + table.name());
+            }
+        }
     }
 
     private Summary copy(BackupFolder folder, Map<String, Long> held) throws IOException {
@@ -124,15 +147,13 @@ public final class Backups implements AutoCloseable {
 
     /** All that may be there already is what an earlier try at this restore left. */
     private void requireUnused(BackupFolder.Index index) {
-        Set<String> pointers = index.tables().stream()
-                .map(table -> Keys.pointer(table.tableId()))
-                .collect(Collectors.toSet());
         new TableStore(store)
                 .forEachPage(
                         "",
                         LIST_MILLIS,
                         keys -> keys.stream()
-                                .filter(key -> !index.checksums().containsKey(key) && !pointers.contains(key))
+                                .filter(key -> !index.checksums().containsKey(key)
+                                        && index.tables().stream().noneMatch(table -> table.mayInstall(key)))
                                 .findFirst()
                                 .ifPresent(key -> {
                                     throw new IllegalArgumentException(
@@ -147,7 +168,11 @@ public final class Backups implements AutoCloseable {
                     ErrorCode.INVALID_REQUEST,
                     "The backup's file %s is missing or damaged".formatted(folder.fileOf(key)));
         }
-        store.putFile(key, folder.fileOf(key), Deadline.afterMillis(UPLOAD_MILLIS));
+        Path file = folder.fileOf(key);
+        store.putFile(
+                key,
+                new CheckedFile(file, file.toFile().length(), (int) checksum),
+                Deadline.afterMillis(UPLOAD_MILLIS));
         return key;
     }
 

@@ -2,7 +2,9 @@ package io.tidewater.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.cli.api.Api;
 import io.tidewater.cli.api.Health;
+import io.tidewater.control.ControlPart;
 import io.tidewater.core.Deadline;
 import io.tidewater.server.auth.Certificates;
 import io.tidewater.server.auth.Secrets;
@@ -24,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * The store and the nodes of one folder, as separate processes that outlive this one. All that it knows is in the
@@ -169,11 +172,17 @@ public final class LocalCluster {
     public void up(Collection<String> names, Deadline deadline, Consumer<String> progress) {
         Set<String> started = new HashSet<>();
         Map<String, String> waiting = new LinkedHashMap<>();
+        boolean restoresOwnStore = plan().hasOwnStore()
+                && names.containsAll(plan().nodeIds())
+                && plan().nodeIds().stream().allMatch(this::isBlank);
         while (!Polling.until(deadline.atMostMillis(REPORT_INTERVAL_MILLIS), () -> {
             // Each round looks again, since a process that was found running may have been in the middle of dying.
             names.forEach(name -> startAtMostOnce(name, started));
             waiting.clear();
             names.forEach(name -> healthOf(name).waitingFor().ifPresent(what -> waiting.put(name, what)));
+            if (restoresOwnStore && waiting.containsValue(ControlPart.UNPROVED_RESTORE)) {
+                confirmRestore(deadline);
+            }
             return waiting.isEmpty();
         })) {
             String reasons = waiting.entrySet().stream()
@@ -259,6 +268,34 @@ public final class LocalCluster {
             return new String(tail, UTF_8).strip();
         } catch (IOException e) {
             return e.toString();
+        }
+    }
+
+    private boolean isBlank(String nodeId) {
+        try {
+            return processes.find(nodeId).isEmpty()
+                    && (Files.notExists(stateOf(nodeId)) || PathUtils.isEmptyDirectory(stateOf(nodeId)));
+        } catch (IOException e) {
+            throw new LaunchException("Cannot read " + stateOf(nodeId), e);
+        }
+    }
+
+    /**
+     * The nodes cannot prove their predecessors gone after a reboot, or on a system other than Linux. Here that is known: the
+     * store is this folder's, and none of its nodes was running or had a log.
+     */
+    private void confirmRestore(Deadline deadline) {
+        Plan plan = plan();
+        List<URI> nodes = plan.nodeIds().stream().map(this::urlOf).toList();
+        try {
+            new Api(
+                            nodes,
+                            plan.settings().get("auth.admin_key"),
+                            plan.caFile(),
+                            Math.max(1, deadline.remainingMillis()))
+                    .post("/v1/cluster/discard-logs", Api.object().put("confirm", true));
+        } catch (IOException e) {
+            throw new LaunchException("The restore from this cluster's store does not go on", e);
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.spi.cluster.Member;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -69,13 +70,17 @@ final class Admissions {
     private static @Nullable String misfit(ControlProtocol.Registration registration, long incarnation, Ledger ledger) {
         String nodeId = registration.member().id();
         Identity identity = registration.identity();
-        if (identity.isOfAnotherCluster(ledger)) {
+        if (identity.isOfAnotherCluster(ledger.clusterId())) {
             return "an operator to empty the folder of node %s, which belongs to cluster %016x while this is %016x"
                     .formatted(nodeId, identity.clusterId(), ledger.clusterId());
         }
         if (identity.incarnation() > incarnation) {
             return "a controller of incarnation %d, which has replaced this one of incarnation %d"
                     .formatted(identity.incarnation(), incarnation);
+        }
+        if (identity.livedIn() != 0 && identity.livedIn() != incarnation) {
+            return "node %s to start afresh, since it has run in incarnation %d while the cluster is at %d"
+                    .formatted(nodeId, identity.livedIn(), incarnation);
         }
         long logIncarnation = registration.logIncarnation();
         if (logIncarnation != 0 && logIncarnation != incarnation && !ledger.logsDiscarded()) {
@@ -107,17 +112,36 @@ final class Admissions {
         if (!absent.isEmpty() && ledForMillis < STRAGGLER_MILLIS) {
             return "%s to say whether they have logs".formatted(String.join(", ", absent));
         }
-        long ingestNodes = countIngestNodes(List.of());
+        long ingestNodes = countIngestNodes(registrations()
+                .filter(registration -> !registration.identity().isOfAnotherCluster(record.clusterId()))
+                .map(ControlProtocol.Registration::member));
         if (!record.tables().isEmpty() && ingestNodes < Planner.REPLICAS) {
             return "%d ingest nodes to restore the tables on; %d are up".formatted(Planner.REPLICAS, ingestNodes);
         }
         return null;
     }
 
-    /** Among the applicants and these members. */
-    long countIngestNodes(Collection<Member> members) {
-        return Stream.concat(members.stream(), registrations().map(ControlProtocol.Registration::member))
-                .filter(member -> member.roles().contains(Member.Role.INGEST))
+    /** Among these members, and the applicants that belong with them. */
+    long countIngestNodes(Collection<Member> members, long incarnation, Ledger ledger) {
+        return countIngestNodes(Stream.concat(
+                members.stream(), fitting(incarnation, ledger).map(ControlProtocol.Registration::member)));
+    }
+
+    /** By ID, where the voters among the applicants run. */
+    Map<String, String> places() {
+        return placesOf(registrations());
+    }
+
+    private Map<String, String> placesOf(Stream<ControlProtocol.Registration> some) {
+        Map<String, String> places = new TreeMap<>();
+        some.filter(registration -> voters.contains(registration.member().id()))
+                .forEach(voter ->
+                        places.put(voter.member().id(), voter.identity().place()));
+        return places;
+    }
+
+    private static long countIngestNodes(Stream<Member> members) {
+        return members.filter(member -> member.roles().contains(Member.Role.INGEST))
                 .map(Member::id)
                 .distinct()
                 .count();
@@ -132,8 +156,8 @@ final class Admissions {
 
     /** Makes members of the applicants that belong here. */
     void admitInto(Draft draft, long incarnation, Roster roster) {
-        registrations()
-                .filter(registration -> misfit(registration, incarnation, draft.ledger()) == null)
+        draft.setLedger(draft.ledger().withPlaces(placesOf(fitting(incarnation, draft.ledger()))));
+        fitting(incarnation, draft.ledger())
                 .map(ControlProtocol.Registration::member)
                 .forEach(member -> {
                     Member known = draft.members().get(member.id());
@@ -147,6 +171,10 @@ final class Admissions {
                     }
                 });
         applicants.clear();
+    }
+
+    private Stream<ControlProtocol.Registration> fitting(long incarnation, Ledger ledger) {
+        return registrations().filter(registration -> misfit(registration, incarnation, ledger) == null);
     }
 
     private Stream<ControlProtocol.Registration> registrations() {

@@ -8,6 +8,8 @@ import io.tidewater.control.state.Change;
 import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Draft;
+import io.tidewater.control.state.Identity;
+import io.tidewater.control.state.Ledger;
 import io.tidewater.control.store.ClusterRecord;
 import io.tidewater.core.Problem;
 import io.tidewater.spi.cluster.Assignment;
@@ -15,6 +17,7 @@ import io.tidewater.spi.cluster.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
@@ -73,6 +76,9 @@ public final class Controller {
     private @Nullable Adoption adoption;
     private @Nullable Proposal inFlight;
     private ClusterRecord stored = ClusterRecord.NONE;
+
+    /** The record that this leadership has last tried to found an incarnation from, or has adopted. */
+    private ClusterRecord latest = ClusterRecord.NONE;
 
     private long nowMillis;
     private long tickedAtMillis = Contact.NEVER;
@@ -138,7 +144,21 @@ public final class Controller {
             planWanted = true;
             obstacle = Objects.requireNonNullElse(waitingFor, "the controller to record this node's registration");
         }
-        return Answer.waiting(obstacle);
+        return Answer.waiting(obstacle)
+                .withVerdict(isReplaced(registration.identity()) ? Answer.Verdict.REPLACED : Answer.Verdict.NONE);
+    }
+
+    private boolean isReplaced(Identity node) {
+        boolean founding = latest.incarnation() > state.incarnation();
+        return node.livedIn() != 0
+                && node.livedIn() < (founding ? latest.incarnation() : state.incarnation())
+                && !node.isOfAnotherCluster(
+                        founding ? latest.clusterId() : state.ledger().clusterId());
+    }
+
+    /** By ID, where the voters run that are asking to register. */
+    public Map<String, String> places() {
+        return admissions.places();
     }
 
     public CompletableFuture<Answer> request(ControlProtocol.Request request) {
@@ -186,6 +206,7 @@ public final class Controller {
 
     /** Stops serving. It returns the incarnation to start from this record, or 0 while the nodes do not allow that. */
     public long prepareFounding(ClusterRecord record, @Nullable String objection) {
+        latest = record;
         String obstacle = admissions.obstacleToFounding(record, objection, nowMillis - startedAtMillis, nowMillis);
         waitingFor = Objects.requireNonNullElse(
                 obstacle, "the object store to take the new incarnation, and the old one's leases to run out");
@@ -194,6 +215,7 @@ public final class Controller {
 
     /** Goes on from a record that has just been written to the store. It completes once that has committed. */
     public CompletableFuture<ControlState> adopt(ClusterRecord record, int epochFloor, boolean newerThanState) {
+        latest = record;
         adoption = new Adoption(record, epochFloor, newerThanState, new CompletableFuture<>());
         waitingFor = "%d ingest nodes to restore the tables on".formatted(Planner.REPLICAS);
         planWanted = true;
@@ -347,16 +369,21 @@ public final class Controller {
     private boolean canPlace(ClusterRecord record) {
         Collection<Member> members =
                 record.incarnation() == state.incarnation() ? state.members().values() : List.of();
-        return record.tables().isEmpty() || admissions.countIngestNodes(members) >= Planner.REPLICAS;
+        Ledger ledger = record.incarnation() == state.incarnation() ? state.ledger() : Ledger.EMPTY;
+        return record.tables().isEmpty()
+                || admissions.countIngestNodes(members, record.incarnation(), adopted(ledger, record))
+                        >= Planner.REPLICAS;
+    }
+
+    private Ledger adopted(Ledger ledger, ClusterRecord record) {
+        Ledger owned = ledger.withClusterId(record.clusterId()).withPlaces(record.places());
+        return admissions.areLogsDiscarded() ? owned.withLogsDiscarded() : owned;
     }
 
     private void adopt(Adoption next, Draft draft, Planner planner) {
         ClusterRecord record = next.record();
         draft.leap(record.incarnation(), record.version(), next.epochFloor(), record.epochCeiling());
-        draft.setLedger(draft.ledger().withClusterId(record.clusterId()));
-        if (admissions.areLogsDiscarded()) {
-            draft.setLedger(draft.ledger().withLogsDiscarded());
-        }
+        draft.setLedger(adopted(draft.ledger(), record));
         admissions.admitInto(draft, record.incarnation(), roster);
         for (Draft.Table table : draft.tables().values()) {
             table.appointCommitter(table.committer());

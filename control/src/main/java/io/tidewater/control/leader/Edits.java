@@ -26,19 +26,32 @@ final class Edits {
 
     /** Why the edit cannot be made, if it cannot. The memory is that of the smallest node. */
     static @Nullable Problem refusal(Command.Edit edit, Draft draft, long memoryBytes) {
+        Problem overtaken = overtaken(edit, draft);
+        if (overtaken != null) {
+            return overtaken;
+        }
         return switch (edit) {
             case Command.CreateTable(TableDefinition table) ->
                 draft.tables().containsKey(table.id())
                         ? Problem.of(ErrorCode.INVALID_SQL, "Table %s already exists".formatted(table.name()))
                         : refusalOfDefinition(table, draft, memoryBytes);
             case Command.AlterTable(TableDefinition table) -> refusalOfAlter(table, draft, memoryBytes);
-            case Command.DropTable(long tableId, long revision) -> refusalUnlessAt(tableId, revision, draft);
+            case Command.DropTable _ -> null;
             case Command.SetCredential credential ->
                 credential.applyTo(draft.credentials()).toString().length() > MAX_CREDENTIAL_CHARACTERS
                         ? Problem.of(
                                 ErrorCode.TOO_LARGE,
                                 "All credentials together may take %,d characters".formatted(MAX_CREDENTIAL_CHARACTERS))
                         : null;
+        };
+    }
+
+    /** Why no later state will take the edit either, if the table has gone or moved on from its revision. */
+    static @Nullable Problem overtaken(Command.Edit edit, Draft draft) {
+        return switch (edit) {
+            case Command.AlterTable(TableDefinition table) -> refusalUnlessAt(table.id(), table.revision() - 1, draft);
+            case Command.DropTable(long tableId, long revision) -> refusalUnlessAt(tableId, revision, draft);
+            case Command.CreateTable _, Command.SetCredential _ -> null;
         };
     }
 
@@ -69,10 +82,6 @@ final class Edits {
     }
 
     private static @Nullable Problem refusalOfAlter(TableDefinition table, Draft draft, long memoryBytes) {
-        Problem overtaken = refusalUnlessAt(table.id(), table.revision() - 1, draft);
-        if (overtaken != null) {
-            return overtaken;
-        }
         if (Objects.requireNonNull(draft.tables().get(table.id())).size() != table.partitionCount()) {
             return Problem.of(ErrorCode.INVALID_SQL, "A table's partition count cannot change");
         }

@@ -118,7 +118,7 @@ final class Requests {
                 continue;
             }
             if (decided.refusal() != null) {
-                one.answer.complete(decided);
+                one.answer.complete(decided.withVersion(version));
             } else if (one.request.command() instanceof Command.Edit) {
                 one.versionToSpread = version;
                 one.waitingFor = "every running node to hear of the change";
@@ -188,7 +188,8 @@ final class Requests {
             return null;
         }
         if (stored != null && stored.requestId() == requestId && stored.refusal() != null) {
-            return Answer.refused(stored.refusal());
+            // The record has held the edit, and a restore may yet go on from that.
+            return Answer.refused(stored.refusal().withOutcome(Outcome.UNKNOWN));
         }
         Ledger.Pending pending = draft.ledger().pending();
         Answer waitingForStore = ledForMillis - storeUpAtMillis < STORE_WAIT_MILLIS
@@ -199,7 +200,8 @@ final class Requests {
         }
         Problem refusal = Edits.refusal(edit, draft, roster.smallestMemoryBytes());
         if (refusal != null) {
-            return Answer.refused(refusal);
+            return Answer.refused(refusal)
+                    .withVerdict(Edits.overtaken(edit, draft) != null ? Answer.Verdict.OVERTAKEN : Answer.Verdict.NONE);
         }
         // These can give a name a new meaning. They wait until the old one is gone everywhere, so no name has two at
         // once.

@@ -5,6 +5,7 @@ import static io.tidewater.core.Deadline.nowMillis;
 import io.tidewater.control.leader.Timing;
 import io.tidewater.control.plan.Duties;
 import io.tidewater.control.plan.Load;
+import io.tidewater.control.protocol.Answer;
 import io.tidewater.control.protocol.ControlProtocol;
 import io.tidewater.control.protocol.Report;
 import io.tidewater.control.state.Change;
@@ -17,7 +18,6 @@ import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Outcome;
 import io.tidewater.core.PartitionId;
 import io.tidewater.core.Problem;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
@@ -36,6 +36,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -49,6 +50,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Drives a {@link NodeView}. Heartbeats are answered on the network thread, changes are applied on a second and listeners
  * hear on a third, so slow listeners cannot make the node look dead.
+ *
+ * <p>It shows states of one incarnation only. Once a later one has replaced that, the node must start afresh.
  */
 public final class ControllerLink implements Cluster, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerLink.class);
@@ -61,6 +64,9 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     /** News that takes longer than this to apply is answered with the old version, to show that the node lives. */
     private static final long APPLY_MILLIS = 100;
+
+    /** How long a node that has been replaced goes on for the sake of its operator's call, which may be the cause. */
+    private static final long FAREWELL_MILLIS = 3_000;
 
     private static final long FETCH_MILLIS = 2_000;
     private static final long POLL_MILLIS = 5;
@@ -77,6 +83,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
             Thread.ofPlatform().name("cluster-listeners").daemon().factory());
     private final AtomicBoolean announcing = new AtomicBoolean();
     private final AtomicBoolean nudged = new AtomicBoolean();
+    private final AtomicInteger discarding = new AtomicInteger();
+    private final CompletableFuture<Void> replaced = new CompletableFuture<>();
 
     /** Guarded by itself. */
     private final NodeView link;
@@ -136,6 +144,13 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         return nowMillis() - syncedAtMillis < FORGOTTEN_MILLIS ? leader : null;
     }
 
+    /** Completes when a later incarnation has replaced the one that this run has lived in. */
+    public CompletableFuture<Void> whenReplaced() {
+        return replaced.thenRunAsync(
+                () -> await(() -> discarding.get() == 0, Deadline.afterMillis(FAREWELL_MILLIS)),
+                Thread::startVirtualThread);
+    }
+
     /** What keeps this node from being an informed member, if anything. */
     public @Nullable String waitingFor() {
         return leader() != null && !read(NodeView::mustRegister) ? null : waitingFor;
@@ -169,17 +184,28 @@ public final class ControllerLink implements Cluster, AutoCloseable {
     public CompletableFuture<Void> request(Command command, Deadline deadline) {
         return CompletableFuture.runAsync(
                 () -> {
-                    long version = voters.request(command, deadline, () -> closed);
+                    long version = voters.request(command, published.version(), deadline, () -> closed);
                     if (!await(() -> published.version() >= version, deadline)) {
-                        throw new TidewaterException(
-                                ErrorCode.UNAVAILABLE,
-                                "The controller has answered, but its news has not reached node " + self.id());
+                        throw Problem.of(
+                                        ErrorCode.UNAVAILABLE,
+                                        "The controller has answered, but its news has not reached node " + self.id())
+                                .withOutcome(Outcome.UNKNOWN)
+                                .toException();
                     }
                     if (command instanceof Command.Edit) {
                         awaitSettled(version, deadline);
                     }
                 },
                 Thread::startVirtualThread);
+    }
+
+    /** It waits for no news, since this node may have to start afresh before it hears any. */
+    public CompletableFuture<Void> discardLogs(Deadline deadline) {
+        discarding.incrementAndGet();
+        return CompletableFuture.runAsync(
+                        () -> voters.request(new Command.DiscardLogs(), published.version(), deadline, () -> closed),
+                        Thread::startVirtualThread)
+                .whenComplete((_, _) -> discarding.decrementAndGet());
     }
 
     /** Blocks until the leaderships that can move have moved, the controller is silent, or the deadline passes. */
@@ -200,7 +226,7 @@ public final class ControllerLink implements Cluster, AutoCloseable {
 
     @Override
     public boolean holdsLease() {
-        return lease.isHeld(nowMillis());
+        return lease.isHeld(nowMillis()) && !replaced.isDone();
     }
 
     @Override
@@ -400,6 +426,11 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         synchronized (link) {
             // Published first, since the new state can bring a lease into force.
             boolean registered = link.isShownIn(next);
+            // A registration from before this run's first state can arrive late, at another incarnation's controller.
+            if (registered && published.incarnation() != 0 && next.incarnation() != published.incarnation()) {
+                replaced.complete(null);
+                return;
+            }
             if (registered) {
                 shown = Duties.show(next, published, shown);
                 published = next;
@@ -431,7 +462,8 @@ public final class ControllerLink implements Cluster, AutoCloseable {
         }
     }
 
-    private void register(Identity identity) {
+    private void register(Identity atStart) {
+        Identity identity = atStart.memberOf(published);
         CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
         try {
             if (waitingFor() != null) {
@@ -439,13 +471,18 @@ public final class ControllerLink implements Cluster, AutoCloseable {
                                 ControlProtocol.REGISTER,
                                 new ControlProtocol.Registration(self, logIncarnation.getAsLong(), identity),
                                 FORGOTTEN_MILLIS)
-                        .thenAccept(answer -> waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor));
+                        .thenAccept(answer -> {
+                            waitingFor = Objects.requireNonNullElse(answer.waitingFor(), waitingFor);
+                            if (answer.verdict() == Answer.Verdict.REPLACED) {
+                                replaced.complete(null);
+                            }
+                        });
             }
         } catch (RuntimeException e) {
             waitingFor = "this node to be able to read its logs: " + e.getMessage();
         }
         long pauseMillis = waitingFor() == null ? Math.max(500, registerEveryMillis) : registerEveryMillis;
-        attempt.thenRun(() -> applier.schedule(() -> register(identity), pauseMillis, TimeUnit.MILLISECONDS));
+        attempt.thenRun(() -> applier.schedule(() -> register(atStart), pauseMillis, TimeUnit.MILLISECONDS));
     }
 
     private boolean await(BooleanSupplier condition, Deadline deadline) {

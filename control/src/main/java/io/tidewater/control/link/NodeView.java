@@ -66,10 +66,6 @@ public final class NodeView {
 
     /** If it shows this run, clients must be served from the new state already. */
     public void setState(ControlState value) {
-        if (value.incarnation() != state.incarnation()) {
-            started.clear();
-            exhausted.clear();
-        }
         state = value;
         dropSettled();
         lease.follow(served());

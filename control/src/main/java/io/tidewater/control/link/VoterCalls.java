@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Finds the controller's leader among the voters, and repeats requests until they are answered. Any thread may call. */
 final class VoterCalls {
@@ -42,10 +43,18 @@ final class VoterCalls {
 
     /** Asks the likeliest voter once. A failure to reach it becomes an answer that says so. */
     <Q> CompletableFuture<Answer> ask(Method<Q, Answer> method, Q request, long timeoutMillis) {
+        return ask(method, request, timeoutMillis, _ -> {});
+    }
+
+    private <Q> CompletableFuture<Answer> ask(
+            Method<Q, Answer> method, Q request, long timeoutMillis, Consumer<Throwable> onFailure) {
         String voter = target;
         return peers.call(voter, method, request, Math.min(timeoutMillis, ATTEMPT_MILLIS))
-                .exceptionally(failure -> Answer.waiting("voter %s: %s"
-                        .formatted(voter, TidewaterException.from(failure).getMessage())))
+                .exceptionally(failure -> {
+                    onFailure.accept(failure);
+                    return Answer.waiting("voter %s: %s"
+                            .formatted(voter, TidewaterException.from(failure).getMessage()));
+                })
                 .thenApply(answer -> {
                     if (answer.waitingFor() != null && target.equals(voter)) {
                         target = Objects.requireNonNullElse(
@@ -55,21 +64,23 @@ final class VoterCalls {
                 });
     }
 
-    /** Blocks, and returns the version of a state that shows the command's effect. */
-    long request(Command command, Deadline deadline, BooleanSupplier stopped) {
+    /** Blocks, and returns the version of a state that shows the command's effect. This node knows {@code knownVersion}. */
+    long request(Command command, long knownVersion, Deadline deadline, BooleanSupplier stopped) {
         ControlProtocol.Request request =
                 new ControlProtocol.Request(ThreadLocalRandom.current().nextLong(), command);
 
+        Attempts attempts = new Attempts(knownVersion);
         String waitingFor = "the controller to answer";
         while (!deadline.hasPassed() && !stopped.getAsBoolean()) {
-            Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis())
+            Answer answer = ask(ControlProtocol.REQUEST, request, deadline.remainingMillis(), attempts::noteFailure)
                     .join();
             if (answer.refusal() != null) {
-                throw answer.refusal().toException();
+                throw attempts.conclude(answer).toException();
             }
             if (answer.waitingFor() == null) {
                 return answer.version();
             }
+            attempts.noteRepeat();
             // The last attempt is cut short by the deadline, which says less than the answers before it.
             waitingFor = deadline.hasPassed() ? waitingFor : answer.waitingFor();
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));

@@ -7,27 +7,51 @@ import org.jspecify.annotations.Nullable;
 /**
  * A voter's answer. It is final unless it says what is being waited for.
  *
- * @param version of a state that shows what was asked for
+ * @param version of a state that shows what was asked for, or by which it was refused
+ * @param verdict more than the answer's other parts can say
  * @param leader the voter to ask next, if it is known
  */
 public record Answer(
         long version,
         @Nullable Problem refusal,
         @Nullable String waitingFor,
+        Verdict verdict,
         @Nullable String leader) {
-    public static Answer done(long version) {
-        return new Answer(version, null, null, null);
+    public enum Verdict {
+        NONE,
+        /** The edit is of a revision that has passed, so no attempt at it that is still on its way can be taken. */
+        OVERTAKEN,
+        /** The node's run has lived in an incarnation that a later one has replaced. Only a new run can register. */
+        REPLACED
     }
 
+    public static Answer done(long version) {
+        return new Answer(version, null, null, Verdict.NONE, null);
+    }
+
+    /** The outcome is {@code NOT_WRITTEN} unless the problem has one. That holds for this attempt alone. */
     public static Answer refused(Problem problem) {
-        return new Answer(0, problem.withOutcome(Outcome.NOT_WRITTEN), null, null);
+        Problem stated = problem.outcome() == null ? problem.withOutcome(Outcome.NOT_WRITTEN) : problem;
+        return new Answer(0, stated, null, Verdict.NONE, null);
     }
 
     public static Answer waiting(String waitingFor) {
-        return new Answer(0, null, waitingFor, null);
+        return new Answer(0, null, waitingFor, Verdict.NONE, null);
+    }
+
+    public Answer withVersion(long value) {
+        return new Answer(value, refusal, waitingFor, verdict, leader);
+    }
+
+    public Answer withWaitingFor(String value) {
+        return new Answer(version, refusal, value, verdict, leader);
+    }
+
+    public Answer withVerdict(Verdict value) {
+        return new Answer(version, refusal, waitingFor, value, leader);
     }
 
     public Answer withLeader(@Nullable String nodeId) {
-        return new Answer(version, refusal, waitingFor, nodeId);
+        return new Answer(version, refusal, waitingFor, verdict, nodeId);
     }
 }

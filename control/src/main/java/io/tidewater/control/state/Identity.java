@@ -1,14 +1,23 @@
 package io.tidewater.control.state;
 
 /**
- * What a node knows of its cluster before it registers, from its folder and the store. 0 stands for unknown.
+ * What a node knows of its cluster when it registers, from its folder, the store and this run. 0 stands for unknown.
  *
- * @param incarnation the one that the store showed when this run began
+ * @param incarnation the latest that it has seen
+ * @param livedIn the incarnation that this run has been a member of. It can be a member of no other
+ * @param place of a voter, where it runs: no two running processes have the same. It is empty if the system does not say
  */
-public record Identity(long clusterId, long incarnation) {
-    public static final Identity UNKNOWN = new Identity(0, 0);
+public record Identity(long clusterId, long incarnation, long livedIn, String place) {
+    public static final Identity UNKNOWN = new Identity(0, 0, 0, "");
 
-    public boolean isOfAnotherCluster(Ledger ledger) {
-        return clusterId != 0 && ledger.clusterId() != 0 && clusterId != ledger.clusterId();
+    public boolean isOfAnotherCluster(long otherId) {
+        return clusterId != 0 && otherId != 0 && clusterId != otherId;
+    }
+
+    /** The same node, once this state has shown it as a member. */
+    public Identity memberOf(ControlState state) {
+        long id = state.ledger().clusterId();
+        return new Identity(
+                id == 0 ? clusterId : id, Math.max(incarnation, state.incarnation()), state.incarnation(), place);
     }
 }

@@ -2,7 +2,10 @@ package io.tidewater.control.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param pending the one edit on its way to the store. Whoever leads next finishes it
  * @param finished the IDs of the latest edits, so that a retry is not taken for a new request
  * @param unsettledVersion that of the oldest change to a meaning that a node may not know and still hold a lease, or 0
+ * @param places by ID, the {@link Identity#place} of each voter's latest run
  */
 public record Ledger(
         long clusterId,
@@ -23,23 +27,35 @@ public record Ledger(
         List<String> draining,
         @Nullable Pending pending,
         List<Long> finished,
-        long unsettledVersion) {
-    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0);
+        long unsettledVersion,
+        Map<String, String> places) {
+    public static final Ledger EMPTY = new Ledger(0, 0, false, List.of(), null, List.of(), 0, Map.of());
 
-    private static final int MAX_FINISHED = 128;
+    /** A request that finished within this many versions is still among {@link #finished}. */
+    public static final int MAX_FINISHED = 128;
 
     public record Pending(long requestId, Command.Edit edit) {}
 
+    public Ledger {
+        places = Objects.requireNonNullElse(places, Map.of());
+    }
+
+    public Ledger withPlaces(Map<String, String> changed) {
+        Map<String, String> next = new TreeMap<>(places);
+        next.putAll(changed);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, next);
+    }
+
     public Ledger withClusterId(long value) {
-        return new Ledger(value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion);
+        return new Ledger(value, epochCeiling, logsDiscarded, draining, pending, finished, unsettledVersion, places);
     }
 
     public Ledger withEpochCeiling(int value) {
-        return new Ledger(clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion);
+        return new Ledger(clusterId, value, logsDiscarded, draining, pending, finished, unsettledVersion, places);
     }
 
     public Ledger withLogsDiscarded() {
-        return new Ledger(clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion);
+        return new Ledger(clusterId, epochCeiling, true, draining, pending, finished, unsettledVersion, places);
     }
 
     public Ledger withDraining(String nodeId, boolean value) {
@@ -50,15 +66,15 @@ public record Ledger(
             next.remove(nodeId);
         }
         return new Ledger(
-                clusterId, epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion);
+                clusterId, epochCeiling, logsDiscarded, List.copyOf(next), pending, finished, unsettledVersion, places);
     }
 
     public Ledger withPending(@Nullable Pending value) {
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, value, finished, unsettledVersion, places);
     }
 
     public Ledger withUnsettledVersion(long value) {
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value);
+        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, pending, finished, value, places);
     }
 
     /** Whether every node that serves clients knows the meanings that had changed by this version. */
@@ -69,6 +85,7 @@ public record Ledger(
     public Ledger withFinished(long requestId) {
         List<Long> next = new ArrayList<>(finished.subList(finished.size() == MAX_FINISHED ? 1 : 0, finished.size()));
         next.add(requestId);
-        return new Ledger(clusterId, epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion);
+        return new Ledger(
+                clusterId, epochCeiling, logsDiscarded, draining, null, List.copyOf(next), unsettledVersion, places);
     }
 }

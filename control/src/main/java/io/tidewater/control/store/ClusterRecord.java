@@ -4,6 +4,7 @@ import io.tidewater.control.state.Command;
 import io.tidewater.control.state.ControlState;
 import io.tidewater.control.state.Ledger;
 import io.tidewater.spi.table.TableDefinition;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,9 @@ import java.util.stream.Stream;
  * @param clusterId random, and the same in every incarnation. It is 0 in a record of release 0.2.0
  * @param voters by ID, the native addresses of the voters that keep this record
  * @param claim if not 0, nodes with empty disks mean to restore the cluster, unless it shows that it lives by erasing this
+ * @param places by ID, where those voters last ran: see {@link Place}. Records before release 0.4.0 have none
+ * @param createdTables tables whose first version may still have to be written. Every other one has had a pointer
+ * @param backedUpAtSecond if not 0, this is the record of a backup of that Unix time, which no cluster has taken up yet
  */
 public record ClusterRecord(
         int formatVersion,
@@ -32,12 +36,15 @@ public record ClusterRecord(
         List<String> ingestNodes,
         long clusterId,
         Map<String, String> voters,
-        long claim) {
+        long claim,
+        Map<String, String> places,
+        List<Long> createdTables,
+        long backedUpAtSecond) {
     public static final int FORMAT_VERSION = 1;
 
     /** Stands for a store that has said definitely that it has no record. */
-    public static final ClusterRecord NONE =
-            new ClusterRecord(FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of(), 0, Map.of(), 0);
+    public static final ClusterRecord NONE = new ClusterRecord(
+            FORMAT_VERSION, 0, 0, 0, List.of(), List.of(), Map.of(), List.of(), 0, Map.of(), 0, Map.of(), List.of(), 0);
 
     /** A partition can fail over at least half this many times while the store is down. */
     static final int EPOCH_HEADROOM = 20_000;
@@ -45,7 +52,15 @@ public record ClusterRecord(
     /** More changes than a cluster can make between two records, so a version is never used twice. */
     private static final long VERSION_LEAP = 1L << 40;
 
+    private static final long FIRST_SECOND =
+            Instant.parse("2026-01-01T00:00:00Z").getEpochSecond();
+
+    /** A clock that is far ahead must leave epochs to go on with. */
+    private static final int MAX_EPOCH_BY_CLOCK = 2_000_000_000;
+
     public ClusterRecord {
+        places = Objects.requireNonNullElse(places, Map.of());
+        createdTables = Objects.requireNonNullElse(createdTables, List.of());
         voters = Objects.requireNonNullElse(voters, Map.of());
     }
 
@@ -55,9 +70,13 @@ public record ClusterRecord(
         state.tables().forEach((id, table) -> tables.put(id, table.definition()));
         Map<String, String> credentials = state.credentials();
         List<Long> dropped = List.of();
+        List<Long> created = List.of();
         Ledger.Pending pending = state.ledger().pending();
         switch (pending == null ? null : pending.edit()) {
-            case Command.CreateTable(TableDefinition table) -> tables.put(table.id(), table);
+            case Command.CreateTable(TableDefinition table) -> {
+                tables.put(table.id(), table);
+                created = List.of(table.id());
+            }
             case Command.AlterTable(TableDefinition table) -> tables.put(table.id(), table);
             case Command.DropTable(long tableId, long _) -> {
                 tables.remove(tableId);
@@ -78,6 +97,62 @@ public record ClusterRecord(
                 state.ring().stream().sorted().toList(),
                 state.ledger().clusterId(),
                 Map.of(),
+                0,
+                state.ledger().places(),
+                created,
+                0);
+    }
+
+    /** This backup's record as that of a new cluster, which has no voters yet. No folder of an earlier cluster fits it. */
+    ClusterRecord planted(long newClusterId, Instant backedUpAt) {
+        return new ClusterRecord(
+                formatVersion,
+                incarnation,
+                version,
+                epochCeiling,
+                tables,
+                List.of(),
+                credentials,
+                ingestNodes,
+                newClusterId,
+                Map.of(),
+                0,
+                Map.of(),
+                List.of(),
+                Math.max(1, backedUpAt.getEpochSecond()));
+    }
+
+    boolean isPlanted() {
+        return backedUpAtSecond != 0;
+    }
+
+    /**
+     * A planted record, numbered above the epochs and incarnations of other clusters that came from the same history. They
+     * share no store with this one, so only the clock tells them apart: no cluster issues an epoch a second for long.
+     */
+    ClusterRecord takenUpAt(Instant now) {
+        long sinceBackup = Math.max(0, now.getEpochSecond() - backedUpAtSecond);
+        long byClock = Math.max(now.getEpochSecond() - FIRST_SECOND, epochCeiling + sinceBackup);
+        int floor = Math.max(epochCeiling, Math.clamp(byClock, 0, MAX_EPOCH_BY_CLOCK));
+        return with(Math.max(incarnation, floor), version, floor, clusterId, voters, claim);
+    }
+
+    /** The record of the cluster whose voters run at these places. */
+    ClusterRecord keptAt(Map<String, String> newPlaces) {
+        return new ClusterRecord(
+                formatVersion,
+                incarnation,
+                version,
+                epochCeiling,
+                tables,
+                droppedTables,
+                credentials,
+                ingestNodes,
+                clusterId,
+                voters,
+                claim,
+                newPlaces,
+                createdTables,
                 0);
     }
 
@@ -114,7 +189,11 @@ public record ClusterRecord(
 
     /** A cluster of release 0.2.0 has no ID yet, so its tables identify it. */
     boolean isOfAnotherCluster(ControlState state) {
-        if (clusterId != 0 && state.ledger().clusterId() != 0) {
+        if (isPlanted()) {
+            return true;
+        }
+        // The record gets the ID before the state does.
+        if (incarnation != 0 && state.ledger().clusterId() != 0) {
             return clusterId != state.ledger().clusterId();
         }
         return !state.tables().isEmpty()
@@ -141,7 +220,10 @@ public record ClusterRecord(
                 ingestNodes,
                 newClusterId,
                 newVoters,
-                newClaim);
+                newClaim,
+                places,
+                createdTables,
+                backedUpAtSecond);
     }
 
     @Override

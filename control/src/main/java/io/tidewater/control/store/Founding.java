@@ -1,5 +1,6 @@
 package io.tidewater.control.store;
 
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -7,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One attempt to start an incarnation from the record: a first start, or a restore.
  *
- * <p>A cluster writes nothing to show that it lives. A restore asks instead: it puts a claim into the record, which a
- * live cluster's keeper erases at its next check. The incarnation is raised under the claim's ETag, so it is raised only
+ * <p>From the store, a cluster that is cut off looks dead. So a restore needs an operator, unless most voters run in the
+ * very {@link Place}s of the recorded ones. A machine can be cloned with its memory, so it also asks: it puts a claim into
+ * the record, which a live cluster's keeper erases at its next check. The incarnation is raised under the claim's ETag, so it is raised only
  * if nobody has written since. Then the leases that the old cluster's nodes may still hold are waited out.
  */
 final class Founding {
@@ -30,6 +32,7 @@ final class Founding {
     private final RecordKeeper.Times times;
     private final Map<String, String> voters;
     private final LongSupplier clockMillis;
+    private final InstantSource wallClock;
     private final ClusterRecord found;
     private final long nonce;
     private final @Nullable String objection;
@@ -38,6 +41,7 @@ final class Founding {
     private boolean claimed;
     private boolean raised;
     private long dueMillis;
+    private int epochFloor;
 
     /**
      * @param nonce random and not 0. It is the claim, and the ID of a cluster that has none
@@ -49,15 +53,17 @@ final class Founding {
         this.times = around.times();
         this.voters = around.voters();
         this.clockMillis = around.clockMillis();
+        this.wallClock = around.wallClock();
         this.found = read.record();
         this.held = read;
         this.nonce = nonce;
-        this.objection = objection == null ? objectionToOtherVoters() : objection;
+        this.objection = objection == null ? objectionToRecord() : objection;
+        this.dueMillis = clockMillis.getAsLong() + times.checkMillis();
     }
 
-    /** The record that it started from. */
-    ClusterRecord found() {
-        return found;
+    /** Once it is ready, no epoch of an earlier incarnation is above this. */
+    int epochFloor() {
+        return epochFloor;
     }
 
     RecordStore.Stored held() {
@@ -73,20 +79,27 @@ final class Founding {
             return records.read().equals(held) ? Status.READY : Status.OVERTAKEN;
         }
         boolean restoring = found.incarnation() != 0;
-        if (restoring && objection == null && !claimed) {
+        Map<String, String> places = leader.places();
+        String doubt = objection != null || claimed ? objection : lackOfProof(places);
+        if (restoring && doubt == null && !claimed) {
             claimed = write(found.withClaim(nonce), times.claimMillis());
             return claimed ? Status.WAITING : Status.OVERTAKEN;
         }
         boolean listening = claimed && clockMillis.getAsLong() < dueMillis;
-        long incarnation = leader.prepareFounding(
-                found, listening ? "the store to show that no live cluster is using it" : objection);
+        ClusterRecord from = found.isPlanted() ? found.takenUpAt(wallClock.instant()) : found;
+        long incarnation =
+                leader.prepareFounding(from, listening ? "the store to show that no live cluster is using it" : doubt);
         if (incarnation == 0) {
-            return Status.WAITING;
+            return claimed || isUnchanged() ? Status.WAITING : Status.OVERTAKEN;
         }
+        epochFloor = from.epochCeiling();
         long clusterId = found.clusterId() == 0 ? nonce : found.clusterId();
         // The claim stays in, or two who raised the same record at once would each take the result for their own.
         raised = write(
-                found.leap(incarnation).ownedBy(clusterId, voters).withClaim(nonce),
+                from.leap(incarnation)
+                        .ownedBy(clusterId, voters)
+                        .keptAt(leader.places())
+                        .withClaim(nonce),
                 restoring ? times.outlastMillis() : 0);
         if (raised) {
             return Status.WAITING;
@@ -101,10 +114,37 @@ final class Founding {
         return held.record().equals(next);
     }
 
-    /** Empty disks say nothing about a cluster whose voters are elsewhere. A record of release 0.2.0 names none. */
-    private @Nullable String objectionToOtherVoters() {
+    /** An operator may end the wait by putting another record there. */
+    private boolean isUnchanged() {
+        if (clockMillis.getAsLong() < dueMillis) {
+            return true;
+        }
+        dueMillis = clockMillis.getAsLong() + times.checkMillis();
+        return records.read().equals(held);
+    }
+
+    private @Nullable String objectionToRecord() {
+        if (found.incarnation() == 0 && records.showsTables()) {
+            return "an operator, since the store has tables but %s is missing. Put it back, let a restore of a backup finish, or start without those tables with discard-logs"
+                    .formatted(RecordStore.KEY);
+        }
         return found.voters().isEmpty() || found.voters().equals(voters)
                 ? null
                 : RecordKeeper.needsOperator("the store holds a cluster whose voters are at " + found.voters());
+    }
+
+    /** A first start and a backup have no voters to outlive. */
+    private @Nullable String lackOfProof(Map<String, String> places) {
+        if (found.incarnation() == 0 || found.isPlanted()) {
+            return null;
+        }
+        if (places.size() <= voters.size() / 2) {
+            return "most voters to say where they run";
+        }
+        long succeeded = places.entrySet().stream()
+                .filter(now -> !now.getValue().isEmpty()
+                        && now.getValue().equals(found.places().get(now.getKey())))
+                .count();
+        return succeeded > voters.size() / 2 ? null : RecordKeeper.UNPROVED;
     }
 }

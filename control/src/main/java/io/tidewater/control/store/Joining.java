@@ -33,14 +33,16 @@ public final class Joining implements AutoCloseable {
     private final ObjectStore store;
     private final StoreProof proof;
     private final MembershipFile file;
+    private final String place;
     private final Thread thread = Thread.ofVirtual().name("joining").unstarted(this::run);
     private final CompletableFuture<Identity> proved = new CompletableFuture<>();
 
     private volatile String trouble = "the store has not answered yet";
     private volatile MembershipFile.Content kept;
 
-    public Joining(NodeContext context, ObjectStore store, List<String> voters) {
+    public Joining(NodeContext context, ObjectStore store, List<String> voters, String place) {
         this.store = store;
+        this.place = place;
         this.proof = new StoreProof(store, context.peers(), voters);
         this.file = new MembershipFile(context.directory());
         this.kept = file.read();
@@ -97,7 +99,7 @@ public final class Joining implements AutoCloseable {
     private Identity prove() {
         boolean hasProof = kept.storeAddress().equals(store.address());
         ClusterRecord record = read(hasProof);
-        boolean silent = hasProof && record.clusterId() == 0;
+        boolean silent = hasProof && record.incarnation() == 0;
         if (kept.clusterId() != 0 && record.clusterId() != kept.clusterId() && !silent) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
@@ -107,7 +109,7 @@ public final class Joining implements AutoCloseable {
         if (!hasProof) {
             proof.require();
         }
-        return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation());
+        return new Identity(silent ? kept.clusterId() : record.clusterId(), record.incarnation(), 0, place);
     }
 
     private ClusterRecord read(boolean hasProof) {

@@ -10,6 +10,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.lake.DurableTables;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * store. It lives as long as one leadership. A deposed leader's keeper does no harm: the record only moves forward.
  */
 public final class RecordKeeper {
+    /** What a restore waits for, if its only fault is that the recorded voters may still be running. */
+    public static final String UNPROVED =
+            "the voters' disks to come back, or an operator, since nothing proves that the store's cluster has stopped."
+                    + " Check store.bucket and store.prefix. If all its nodes have stopped, go on with discard-logs";
+
     private static final long DEFINE_MILLIS = 30_000;
     private static final long LOOK_MILLIS = 5_000;
     private static final int PARALLEL_TABLES = 16;
@@ -36,6 +42,9 @@ public final class RecordKeeper {
 
         /** Whether its log may lack committed entries, since a majority of the voters lost their disks. */
         boolean isInDoubt();
+
+        /** By ID, the {@link Place}s of the voters that are asking to register. */
+        Map<String, String> places();
 
         /** Stops serving. Returns the next incarnation, or 0 while the nodes, or an objection that no operator has overruled, forbid one. */
         long prepareFounding(ClusterRecord stored, @Nullable String objection);
@@ -80,6 +89,7 @@ public final class RecordKeeper {
             Map<String, String> voters,
             Times times,
             LongSupplier clockMillis,
+            InstantSource wallClock,
             RandomGenerator random) {}
 
     private final Surroundings around;
@@ -219,7 +229,7 @@ public final class RecordKeeper {
         }
         contested |= status == Founding.Status.CONTESTED;
         if (status == Founding.Status.READY) {
-            takeUp(attempt.held(), attempt.found().epochCeiling(), true);
+            takeUp(attempt.held(), attempt.epochFloor(), true);
         }
         founding = null;
         return 0;
@@ -237,6 +247,9 @@ public final class RecordKeeper {
     private void takeUp(RecordStore.Stored written, int epochFloor, boolean newerThanState) {
         ClusterRecord next = written.record();
         next.droppedTables().forEach(id -> tables.get().drop(id, Deadline.afterMillis(DEFINE_MILLIS)));
+        next.tables().stream()
+                .filter(table -> next.createdTables().contains(table.id()))
+                .forEach(table -> create(table, next.incarnation()));
         int seenByCatalog = next.tables().stream()
                 .gather(Gatherers.mapConcurrent(PARALLEL_TABLES, table -> define(table, next.incarnation())))
                 .reduce(0, Math::max);
@@ -252,7 +265,7 @@ public final class RecordKeeper {
     private @Nullable Problem applyToCatalog(Command.Edit edit, long incarnation) {
         try {
             switch (edit) {
-                case Command.CreateTable(TableDefinition table) -> define(table, incarnation);
+                case Command.CreateTable(TableDefinition table) -> create(table, incarnation);
                 case Command.AlterTable(TableDefinition table) -> define(table, incarnation);
                 case Command.DropTable(long tableId, long _) ->
                     tables.get().drop(tableId, Deadline.afterMillis(DEFINE_MILLIS));
@@ -267,6 +280,10 @@ public final class RecordKeeper {
             }
             return failure.problem();
         }
+    }
+
+    private void create(TableDefinition table, long incarnation) {
+        tables.get().create(table, incarnation, Deadline.afterMillis(DEFINE_MILLIS));
     }
 
     private int define(TableDefinition table, long incarnation) {

@@ -9,7 +9,8 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.spi.objects.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Map;
+import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,18 @@ public final class RecordStore {
         return Optional.of(read().record()).filter(record -> record.incarnation() != 0);
     }
 
-    /** Plants a backup's record in a store that has none. It gets no ID or voters, so any empty nodes can take it up, and no old one. */
-    public void plant(ClusterRecord record) {
-        ClusterRecord orphan = record.ownedBy(0, Map.of());
+    /** Plants a backup's record in a store that has none. It gets a new ID, so any empty nodes can take it up, and no old one. */
+    public void plant(ClusterRecord record, Instant backedUpAt) {
+        ClusterRecord orphan = record.planted(new SecureRandom().nextLong(1, Long.MAX_VALUE), backedUpAt);
         if (!replace(new Stored(ClusterRecord.NONE, null), orphan).record().equals(orphan)) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST, "A cluster has started on %s meanwhile".formatted(store.address()));
         }
+    }
+
+    /** Whether any table has objects here. */
+    boolean showsTables() {
+        return !store.list("tables/", "", Deadline.afterMillis(REQUEST_MILLIS)).isEmpty();
     }
 
     Stored read() {

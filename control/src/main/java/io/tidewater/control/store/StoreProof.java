@@ -105,16 +105,19 @@ final class StoreProof {
                     }
                 }))
                 .toArray(CompletableFuture[]::new);
-        Deadline.afterMillis(2 * REQUEST_MILLIS)
-                .await(CompletableFuture.anyOf(
-                        majority, CompletableFuture.allOf(calls).exceptionally(_ -> null)));
+        CompletableFuture<String> trouble = CompletableFuture.allOf(calls)
+                .handle((_, failure) -> failure == null
+                        ? ""
+                        : ": " + TidewaterException.from(failure).getMessage());
+        Deadline.afterMillis(2 * REQUEST_MILLIS).await(CompletableFuture.anyOf(majority, trouble));
         if (majority.isDone()) {
             return;
         }
         List<String> blind = answering(false, answers);
         if (blind.isEmpty()) {
             throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE, "most voters must be up, and read what this node wrote to the store");
+                    ErrorCode.UNAVAILABLE,
+                    "most voters must be up, and read what this node wrote to the store" + trouble.join());
         }
         throw new TidewaterException(
                 ErrorCode.INVALID_REQUEST,

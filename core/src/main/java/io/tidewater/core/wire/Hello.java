@@ -19,7 +19,7 @@ public record Hello(
     private static final int CLIENT_VERSION = 1;
 
     /** It rises with any change to the messages between nodes, so that nodes which would misread each other never talk. */
-    private static final int NODE_VERSION = 2;
+    private static final int NODE_VERSION = 3;
 
     static final Method<Hello, Empty> METHOD = Method.of(0, "hello", Method.Lane.CONTROL, Hello.class, Empty.class);
 
@@ -40,8 +40,10 @@ public record Hello(
         if (protocolVersion != known) {
             throw new TidewaterException(
                     ErrorCode.INVALID_REQUEST,
-                    "This node speaks protocol %d to %s, not %d"
-                            .formatted(known, nodeId == null ? "clients" : "nodes", protocolVersion));
+                    nodeId == null
+                            ? "This node speaks protocol %d to clients, not %d".formatted(known, protocolVersion)
+                            : "This node speaks protocol %d to nodes, and node %s speaks %d. Run one release on all nodes"
+                                    .formatted(known, nodeId, protocolVersion));
         }
     }
 

@@ -133,7 +133,6 @@ public final class NodeCatalog {
             if (pinned != null) {
                 return pinned;
             }
-            // The controller may publish a new table a moment before its pointer exists.
             TableStore.requireTime(tableId, deadline);
             Threads.backOff(RETRY_MILLIS);
         }
@@ -141,8 +140,7 @@ public final class NodeCatalog {
 
     /** Reads a table's pointer, and returns whether this node now knows that version or a later one. */
     public boolean refresh(long tableId, Deadline deadline) {
-        Optional<TableStore.Head> head = store.head(tableId, deadline);
-        return head.isPresent() && follow(tableId, head.get().pointer(), deadline) != null;
+        return follow(tableId, store.requireHead(tableId, deadline).pointer(), deadline) != null;
     }
 
     /** Reads a table's pointer in the background, if this node knows a version older than the given one. */

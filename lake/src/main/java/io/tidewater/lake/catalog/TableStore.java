@@ -52,6 +52,11 @@ public final class TableStore {
                 .map(found -> new Head(Pointer.fromBytes(found.bytes()), found.etag()));
     }
 
+    /** Every table that the controller shows has had a pointer, so one that is absent is a missing file. */
+    public Head requireHead(long tableId, Deadline deadline) {
+        return head(tableId, deadline).orElseThrow(() -> missing(Keys.pointer(tableId)));
+    }
+
     /**
      * Tries to replace a pointer, and returns the one that the store then holds. If that is another, this one may still
      * have been applied before it, so nothing may be cleaned up. If the call fails, it may yet be applied.
@@ -70,6 +75,9 @@ public final class TableStore {
                 return new Head(next, etag.get());
             }
             Optional<Head> found = head(tableId, deadline);
+            if (found.isEmpty() && expected != null) {
+                throw missing(Keys.pointer(tableId));
+            }
             if (found.isPresent() && !found.get().equals(expected)) {
                 return found.get();
             }

@@ -48,14 +48,16 @@ public final class StoredTables implements DurableTables {
     }
 
     @Override
+    public void create(TableDefinition table, long incarnation, Deadline deadline) {
+        new TableWriter(table.id(), catalog.in(incarnation), settings, incarnation, TableWriter.NO_TERM)
+                .create(table, deadline);
+    }
+
+    @Override
     public int define(TableDefinition table, long incarnation, Deadline deadline) {
-        // Moving the pointer alone is quick enough to get between the commits of an old incarnation's committer.
-        TableStore.Head head = store.head(table.id(), deadline).orElse(null);
-        while (head != null && !head.pointer().dropped() && head.pointer().incarnation() < incarnation) {
-            head = store.swap(table.id(), head, head.pointer().inIncarnation(incarnation), deadline);
-        }
         try {
-            return commitDefinition(table, incarnation, head == null, deadline);
+            takeOver(table.id(), incarnation, deadline);
+            return commitDefinition(table, incarnation, deadline);
         } catch (TidewaterException e) {
             if (!TableStore.isMissingFile(e)) {
                 throw e;
@@ -66,9 +68,25 @@ public final class StoredTables implements DurableTables {
         }
     }
 
-    private int commitDefinition(TableDefinition table, long incarnation, boolean isNew, Deadline deadline) {
+    /** Moving the pointer alone is quick enough to get between the commits of an old incarnation's committer. */
+    private Pointer takeOver(long tableId, long incarnation, Deadline deadline) {
+        TableStore.Head head = store.requireHead(tableId, deadline);
+        while (!head.pointer().dropped() && head.pointer().incarnation() < incarnation) {
+            head = store.swap(tableId, head, head.pointer().inIncarnation(incarnation), deadline);
+        }
+        return head.pointer();
+    }
+
+    /** A pointer that was missing at a restore is put back as it was, and must be closed before a log starts from it. */
+    private PinnedVersion pinTakenOver(long tableId, Deadline deadline) {
+        Pointer pointer = takeOver(tableId, catalog.incarnation().number(), deadline);
+        PinnedVersion pinned = catalog.follow(tableId, pointer, deadline) == null ? null : catalog.pinKnown(tableId);
+        return pinned != null ? pinned : catalog.pinCurrent(tableId, deadline);
+    }
+
+    private int commitDefinition(TableDefinition table, long incarnation, Deadline deadline) {
         NodeCatalog versions = catalog.in(incarnation);
-        if (isNew || !askCommitter(table, incarnation, deadline)) {
+        if (!askCommitter(table, incarnation, deadline)) {
             new TableWriter(table.id(), versions, settings, incarnation, TableWriter.NO_TERM)
                     .commit(table, List.of(), deadline);
         }
@@ -111,7 +129,7 @@ public final class StoredTables implements DurableTables {
 
     @Override
     public void readState(long tableId, long timeoutMillis, StateReader reader) {
-        try (PinnedVersion current = catalog.pinCurrent(tableId, Deadline.afterMillis(timeoutMillis))) {
+        try (PinnedVersion current = pinTakenOver(tableId, Deadline.afterMillis(timeoutMillis))) {
             Iterator<List<PartitionState>> files = store.states(current.root().stateFiles(), timeoutMillis);
             boolean wanted = reader.onEnds(current.root().ends());
             while (wanted && files.hasNext()) {

@@ -16,7 +16,10 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.node.Settings;
 import io.tidewater.spi.objects.ObjectStore;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Picks one committed version of a table for a backup, and makes it current in another store. It needs no node. Calls block. */
@@ -24,7 +27,16 @@ public final class TableImages {
     private static final long REQUEST_MILLIS = 120_000;
 
     /** One version of a table. */
-    public record Image(long tableId, Pointer pointer) {}
+    public record Image(long tableId, Pointer pointer) {
+        /** Whether {@link #install} may have written this object, other than by copying it. */
+        public boolean mayInstall(String key) {
+            return key.equals(Keys.pointer(tableId))
+                    || (key.startsWith(Keys.table(tableId))
+                            && Keys.isVersioned(key)
+                            && Keys.belongsToOneCommit(key)
+                            && Keys.version(key) <= pointer.commit().version());
+        }
+    }
 
     private final TableStore store;
     private final Lender lender;
@@ -36,9 +48,7 @@ public final class TableImages {
 
     /** The current version, borrowed as by an outside reader. Its files can still go missing, if copying them outlasts the loan. */
     public Image borrow(long tableId) {
-        Pointer pointer = store.head(tableId, soon())
-                .orElseThrow(() -> store.missing(Keys.pointer(tableId)))
-                .pointer();
+        Pointer pointer = store.requireHead(tableId, soon()).pointer();
         if (pointer.dropped()) {
             throw store.missing(Keys.pointer(tableId));
         }
@@ -56,25 +66,31 @@ public final class TableImages {
                         .map(FileEntry::key));
     }
 
-    /** The version's objects must be in this store already, and no cluster may be using it. */
+    public TableDefinition definitionIn(Image image) {
+        return store.root(image.tableId(), image.pointer().commit(), soon()).table();
+    }
+
+    /**
+     * The version's objects must be in this store already, and no cluster may be using it. Iceberg names files by their whole
+     * location, so the metadata is written again, and under new names, since a name stands for one content everywhere.
+     */
     public void install(Image image) {
-        ObjectStore objects = store.objects();
+        long tableId = image.tableId();
         Pointer old = image.pointer();
-        String location = objects.locationOf(Keys.metadata(image.tableId(), old.commit()));
-        // The image lacks the files of the long-lived snapshots.
-        Root root = store.root(image.tableId(), old.commit(), soon()).keepingNoEarlierSnapshot();
-        // Iceberg names files by their whole location, so other engines would go on reading the old bucket.
-        put(
-                location.equals(old.metadataLocation())
-                        ? root
-                        : root.withManifests(root.manifests().stream()
-                                .map(ref -> relocate(root, ref))
-                                .toList()));
-        objects.put(
-                Keys.pointer(image.tableId()),
-                Pointer.to(old.commit(), old.incarnation(), old.term(), location)
-                        .toBytes(),
-                soon());
+        Root root = store.root(tableId, old.commit(), soon());
+        CommitId commit =
+                new CommitId(root.version(), ThreadLocalRandom.current().nextLong());
+        List<ManifestRef> manifests = IntStream.range(0, root.manifests().size())
+                .mapToObj(number -> relocate(root, number, commit.nonce()))
+                .toList();
+        put(root.reissued(commit, manifests));
+        Pointer next = Pointer.to(
+                commit, old.incarnation(), old.term(), store.objects().locationOf(Keys.metadata(tableId, commit)));
+        // An unconditional PUT could land late, after a cluster has moved the pointer on.
+        TableStore.Head head = store.head(tableId, soon()).orElse(null);
+        while (head == null || !head.pointer().equals(next)) {
+            head = store.swap(tableId, head, next, soon());
+        }
     }
 
     private void put(Root root) {
@@ -89,12 +105,14 @@ public final class TableImages {
                 soon());
     }
 
-    private ManifestRef relocate(Root root, ManifestRef ref) {
+    private ManifestRef relocate(Root root, int number, long nonce) {
+        ManifestRef ref = root.manifests().get(number);
+        String key = Keys.manifest(root.table().id(), new CommitId(Keys.version(ref.key()), nonce), number);
         List<FileEntry> entries = entries(root, ref);
         byte[] bytes = ManifestCodec.encode(
                 root.table(), Keys.version(ref.key()), ref.shelf().byDay(), entries, store.objects()::locationOf);
-        store.objects().put(ref.key(), bytes, soon());
-        return ManifestRef.of(ref.key(), bytes.length, ref.shelf(), entries);
+        store.objects().put(key, bytes, soon());
+        return ManifestRef.of(key, bytes.length, ref.shelf(), entries);
     }
 
     private List<FileEntry> entries(Root root, ManifestRef ref) {

@@ -56,6 +56,15 @@ public final class TableWriter {
         this.term = term;
     }
 
+    /** Commits the first version, unless the table has a pointer. */
+    public void create(TableDefinition table, Deadline deadline) {
+        if (store.head(tableId, deadline).isEmpty()) {
+            CommitPlan plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
+            plan.offer(new Change.Define(table));
+            write(plan, null, List.of(), deadline);
+        }
+    }
+
     /**
      * Takes the definition too, if it is newer. If this fails, the changes may be committed all the same, now or later.
      */
@@ -72,27 +81,18 @@ public final class TableWriter {
     /** Null if the table turned out to have moved on. */
     private @Nullable Result attempt(TableDefinition table, List<Change> changes, Deadline deadline) {
         boolean justRead = lastHead == null;
-        TableStore.Head head = justRead ? store.head(tableId, deadline).orElse(null) : lastHead;
+        TableStore.Head head = lastHead == null ? store.requireHead(tableId, deadline) : lastHead;
         lastHead = null;
-        CommitPlan plan;
-        if (head == null) {
-            if (term != NO_TERM) {
-                throw new TidewaterException(
-                        ErrorCode.UNAVAILABLE, "Table %s is not in the store yet".formatted(table.name()));
-            }
-            plan = new CommitPlan(Root.beforeFirst(table), _ -> List.of(), settings);
-        } else {
-            requireStanding(head.pointer());
-            KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
-            if (base == null || base.version() != head.pointer().commit().version()) {
-                Threads.backOff(RETRY_MILLIS);
-                return null;
-            }
-            plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
+        requireStanding(head.pointer());
+        KnownVersion base = catalog.follow(tableId, head.pointer(), deadline);
+        if (base == null || base.version() != head.pointer().commit().version()) {
+            Threads.backOff(RETRY_MILLIS);
+            return null;
         }
+        CommitPlan plan = new CommitPlan(base.root(), ref -> base.entries(ref, deadline), settings);
         plan.offer(new Change.Define(table));
         List<Boolean> taken = changes.stream().map(plan::offer).toList();
-        if (head != null && !plan.hasChanges()) {
+        if (!plan.hasChanges()) {
             // No PUT will test this writer's view, so only a fresh read can justify a refusal.
             if (!justRead) {
                 return null;
@@ -100,6 +100,11 @@ public final class TableWriter {
             lastHead = head;
             return new Result(head.pointer().commit().version(), taken, List.of());
         }
+        return write(plan, head, taken, deadline);
+    }
+
+    private @Nullable Result write(
+            CommitPlan plan, TableStore.@Nullable Head head, List<Boolean> taken, Deadline deadline) {
         ObjectStore objects = store.objects();
         CommitPlan.Prepared next =
                 plan.prepare(ThreadLocalRandom.current().nextLong(), System.currentTimeMillis(), objects::locationOf);
@@ -132,7 +137,7 @@ public final class TableWriter {
      * Blocks, and fails if the store shows that this writer has been replaced. Unlike the rest, any thread may call it.
      */
     void confirmStanding(Deadline deadline) {
-        store.head(tableId, deadline).ifPresent(head -> requireStanding(head.pointer()));
+        requireStanding(store.requireHead(tableId, deadline).pointer());
     }
 
     private void requireStanding(Pointer pointer) {

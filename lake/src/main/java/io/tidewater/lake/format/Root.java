@@ -107,17 +107,19 @@ public record Root(
                 table, snapshot, boundary, recordNumbers, others, stateFiles, floors, condemnedBelow, kept, landmarks);
     }
 
-    public Root keepingNoEarlierSnapshot() {
+    /** The same version under another name, with copies of its manifests, and without the earlier long-lived snapshots. */
+    public Root reissued(CommitId commit, List<ManifestRef> copies) {
+        Snapshot renamed = snapshot.withCommit(commit);
         return new Root(
                 table,
-                snapshot,
+                renamed,
                 boundary,
                 recordNumbers,
-                manifests,
+                copies,
                 stateFiles,
                 floors,
                 condemnedBelow,
-                List.of(snapshot),
+                List.of(renamed),
                 landmarks);
     }
 

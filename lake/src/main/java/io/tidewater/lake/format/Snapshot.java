@@ -15,6 +15,11 @@ public record Snapshot(
         long totalFiles,
         long totalRows,
         long totalBytes) {
+    Snapshot withCommit(CommitId other) {
+        return new Snapshot(
+                other, timestampMillis, schemaVersion, operation, filesVersion, totalFiles, totalRows, totalBytes);
+    }
+
     public long version() {
         return commit.version();
     }

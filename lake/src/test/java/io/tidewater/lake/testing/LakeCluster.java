@@ -71,7 +71,7 @@ public final class LakeCluster implements AutoCloseable {
         this.table = table;
         this.log = new FakeLog(table.partitionCount());
         IntStream.range(0, nodeCount).forEach(this::launch);
-        node(0).lake().durableTables().define(table, incarnation, deadline());
+        node(0).lake().durableTables().create(table, incarnation, deadline());
         for (int partition = 0; partition < table.partitionCount(); partition++) {
             node(partition % nodeCount).leader().led.add(partition);
         }
@@ -126,8 +126,16 @@ public final class LakeCluster implements AutoCloseable {
         term++;
     }
 
-    public void setIncarnation(long value) {
+    /** Every node starts afresh, and leads what it led. */
+    public void restartInIncarnation(long value) {
+        Map<Integer, Node> before = Map.copyOf(nodes);
+        before.keySet().forEach(this::kill);
         incarnation = value;
+        before.forEach((index, old) -> {
+            launch(index);
+            node(index).leader().led.addAll(old.leader().led);
+        });
+        publish();
     }
 
     public ClusterState state() {

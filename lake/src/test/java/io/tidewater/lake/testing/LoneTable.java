@@ -50,7 +50,7 @@ public final class LoneTable implements AutoCloseable {
         this.store = store;
         this.catalog = newCatalog();
         this.writer = new TableWriter(Tables.ID, catalog, settings, 1, TableWriter.NO_TERM);
-        commit();
+        writer.create(table, LakeCluster.deadline());
     }
 
     /** The catalog of a node that has nothing cached. */

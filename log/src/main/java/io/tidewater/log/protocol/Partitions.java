@@ -99,7 +99,7 @@ final class Partitions {
     /** {@code changed} hears each partition that stays, with its previous assignment if it had one here. */
     void apply(ClusterState next, BiConsumer<Partition, @Nullable Assignment> changed) {
         if (next.incarnation() != local.wal().incarnation()) {
-            List.copyOf(tables.values()).forEach(this::drop);
+            // Only a run's first state can differ, so no reader has seen these logs.
             discardUnclaimed();
             local.wal().startIncarnation(next.incarnation());
         }

@@ -9,9 +9,13 @@ import java.util.List;
 
 /** What the controller and the log need from the store. Calls block, and fail with UNAVAILABLE at the deadline. */
 public interface DurableTables {
+    /** Writes a table's first version, unless it has a pointer. It is only for a table that has never had rows. */
+    void create(TableDefinition table, long incarnation, Deadline deadline);
+
     /**
-     * Creates the Iceberg table or brings it up to this definition, and moves its pointer to this incarnation, after
+     * Brings the Iceberg table up to this definition, and moves its pointer to this incarnation, after
      * which commits of an older one are refused. It is safe to repeat, and never goes back in revision or incarnation.
+     * A table that lacks a file, its pointer included, is left as it is.
      *
      * @return the highest epoch that the catalog has seen in any partition
      */

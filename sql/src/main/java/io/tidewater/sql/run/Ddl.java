@@ -30,6 +30,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Carries out CREATE, ALTER and DROP through the controller. */
@@ -77,22 +78,26 @@ final class Ddl {
     }
 
     private void runUntilJudged(Command.Definition command, RunningQuery query) {
+        boolean uncertain = false;
         for (int attempt = 1; ; attempt++) {
             long version = names.refresh(query.deadline()).version();
             try {
                 apply(command, query);
                 // A statement that finds nothing left to do may be the retry of one that gave up waiting.
-                query.await(cluster.whenSettled(version, query.deadline()));
+                awaitChange(cluster.whenSettled(version, query.deadline()), query);
                 return;
             } catch (TidewaterException e) {
                 // The statement is judged again against whatever overtook it, which may make it a no-op or an error.
+                // Of those that may have taken effect, only one that gives a name is safe to judge again.
+                Outcome outcome = e.problem().outcome();
+                uncertain |= outcome == Outcome.UNKNOWN;
                 boolean mayHaveRaced = e.code() == ErrorCode.INVALID_SQL
-                        || e.code() == ErrorCode.NOT_FOUND
-                        || e.problem().outcome() == Outcome.NOT_WRITTEN;
+                        || outcome == Outcome.NOT_WRITTEN
+                        || (e.code() == ErrorCode.NOT_FOUND && outcome == null);
                 if (!mayHaveRaced
                         || attempt == MAX_ATTEMPTS
                         || names.refresh(query.deadline()).version() == version) {
-                    throw e;
+                    throw uncertain ? ofUnknownOutcome(e) : e;
                 }
             }
         }
@@ -105,9 +110,11 @@ final class Ddl {
     private void awaitPartitions(TableDefinition table, RunningQuery query) {
         Deadline patience = query.deadline()
                 .atMostMillis(Math.min(START_PATIENCE_MILLIS, query.deadline().remainingMillis() / 2));
-        query.await(cuts.get()
-                .choose(table.id(), List.of(), List.of(), false, patience)
-                .handle((_, _) -> table));
+        awaitChange(
+                cuts.get()
+                        .choose(table.id(), List.of(), List.of(), false, patience)
+                        .handle((_, _) -> table),
+                query);
     }
 
     private void apply(Command.Definition command, RunningQuery query) {
@@ -116,7 +123,7 @@ final class Ddl {
                 query.access().require(Access.Right.ADMIN, create.name());
                 TableDefinition table = Definitions.create(create, newId());
                 if (isFree(create.name(), create.ifNotExists(), ObjectKind.TABLE)) {
-                    query.await(cluster.createTable(table, query.deadline()));
+                    awaitChange(cluster.createTable(table, query.deadline()), query);
                     awaitPartitions(table, query);
                 }
             }
@@ -133,7 +140,7 @@ final class Ddl {
             case Command.Drop drop ->
                 find(drop.name(), drop.ifExists(), query).ifPresent(entry -> drop(drop, entry, query));
             case Command.Undrop(String name) -> undrop(dropped(name, query).getFirst(), query);
-            case Command.Purge(String name) -> dropped(name, query).forEach(table -> erase(table, query));
+            case Command.Purge(String name) -> purge(dropped(name, query), query);
         }
     }
 
@@ -249,12 +256,34 @@ final class Ddl {
         return found;
     }
 
+    private void purge(List<TableDefinition> tables, RunningQuery query) {
+        erase(tables.getFirst(), query);
+        try {
+            tables.stream().skip(1).forEach(table -> erase(table, query));
+        } catch (TidewaterException e) {
+            throw ofUnknownOutcome(e);
+        }
+    }
+
+    /** A statement that stops waiting, as when it is cancelled, does not stop its change. */
+    private static void awaitChange(CompletableFuture<?> change, RunningQuery query) {
+        try {
+            query.await(change);
+        } catch (TidewaterException e) {
+            throw e.problem().outcome() == null ? ofUnknownOutcome(e) : e;
+        }
+    }
+
+    private static TidewaterException ofUnknownOutcome(TidewaterException failure) {
+        return new TidewaterException(failure.problem().withOutcome(Outcome.UNKNOWN), failure);
+    }
+
     private void erase(TableDefinition table, RunningQuery query) {
-        query.await(cluster.dropTable(table.id(), table.revision(), query.deadline()));
+        awaitChange(cluster.dropTable(table.id(), table.revision(), query.deadline()), query);
     }
 
     private void replace(TableDefinition table, RunningQuery query) {
-        query.await(cluster.alterTable(table, query.deadline()));
+        awaitChange(cluster.alterTable(table, query.deadline()), query);
     }
 
     private TableDefinition table(String name, RunningQuery query) {

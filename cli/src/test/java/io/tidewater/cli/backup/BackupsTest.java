@@ -1,0 +1,129 @@
+package io.tidewater.cli.backup;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.objects.s3.StoreClient;
+import io.tidewater.spi.node.Metrics;
+import io.tidewater.spi.node.Settings;
+import io.tidewater.standin.StoreServer;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Backups and restores with no cluster, starting from a backup of release 0.3.0. */
+class BackupsTest {
+    @TempDir
+    Path directory;
+
+    private StoreServer store;
+    private Path folder;
+    private Path index;
+
+    @BeforeEach
+    void unpack() throws IOException {
+        store = StoreServer.start(StoreServer.Options.onLoopback(directory.resolve("store"), 0, "access", "secret"));
+        folder = directory.resolve("backup");
+        index = folder.resolve("backup.json");
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/released/0.3.0-backup.zip"));
+                Stream<Path> entries = Files.walk(zip.getPath("/"))) {
+            for (Path entry : entries.toList()) {
+                Files.copy(entry, Path.of(folder.toString(), entry.toString()));
+            }
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+    }
+
+    @Test
+    void aRestoredStoreIsBackedUpIntoTheSameFolderWithItsOwnObjects() throws IOException {
+        restore("first");
+        take("first");
+
+        BackupFolder backup = new BackupFolder(folder);
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            for (String key : backup.index().orElseThrow().checksums().keySet()) {
+                assertThat(backup.fileOf(key))
+                        .hasBinaryContent(client.store()
+                                .get(key, Deadline.afterMillis(60_000))
+                                .orElseThrow()
+                                .bytes());
+            }
+        }
+        restore("second");
+    }
+
+    @Test
+    void aRestoreThatFailedAtItsLastStepCanBeRunAgain() throws IOException {
+        restore("first");
+        try (StoreClient client = new StoreClient(settings("first"), new Metrics())) {
+            client.store().delete(List.of("cluster/record.json"), Deadline.afterMillis(60_000));
+        }
+
+        assertThat(restore("first").tables()).isEqualTo(1);
+    }
+
+    @Test
+    void aFlippedBitAnywhereInTheIndexIsRefusedAndTheNextBackupReplacesIt() throws IOException {
+        restore("first");
+        take("first");
+        byte[] whole = Files.readAllBytes(index);
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= (byte) (1 << at % 8);
+            Files.write(index, damaged);
+            assertThatThrownBy(new BackupFolder(folder)::index).hasMessageContaining("backup.json is damaged");
+        }
+
+        assertThatThrownBy(() -> restore("second")).hasMessageContaining("backup.json is damaged");
+        take("first");
+        assertThat(restore("second").tables()).isEqualTo(1);
+    }
+
+    @Test
+    void aDefinitionInAnIndexWithoutAChecksumMustAgreeWithItsTable() throws IOException {
+        Files.writeString(
+                index, Files.readString(index, ISO_8859_1).replace("\"fieldId\":4", "\"fieldId\":5"), ISO_8859_1);
+
+        assertThatThrownBy(() -> restore("first")).hasMessageContaining("backup.json is damaged");
+    }
+
+    private Backups.Summary restore(String prefix) throws IOException {
+        try (Backups backups = new Backups(settings(prefix))) {
+            return backups.restore(folder);
+        }
+    }
+
+    private void take(String prefix) throws IOException {
+        try (Backups backups = new Backups(settings(prefix))) {
+            backups.take(folder);
+        }
+    }
+
+    private Settings settings(String prefix) {
+        return new Settings(Map.of(
+                "store.url",
+                store.url(),
+                "store.access_key",
+                "access",
+                "store.secret_key",
+                "secret",
+                "store.prefix",
+                prefix));
+    }
+}

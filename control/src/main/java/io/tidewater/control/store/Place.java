@@ -1,0 +1,29 @@
+package io.tidewater.control.store;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Where a process listens: one boot of one machine, a network namespace in it, and an address there. Only one process
+ * can hold such a place, paused or not. So whoever holds it has proof that the one who held it earlier has ended.
+ */
+public final class Place {
+    private Place() {}
+
+    /** The caller must be listening on the address. It is empty on a system other than Linux. */
+    public static String of(InetSocketAddress listening) {
+        try {
+            return "%s %s %s:%d"
+                    .formatted(
+                            Files.readString(Path.of("/proc/sys/kernel/random/boot_id"))
+                                    .strip(),
+                            Files.readSymbolicLink(Path.of("/proc/self/ns/net")),
+                            listening.getAddress().getHostAddress(),
+                            listening.getPort());
+        } catch (IOException _) {
+            return "";
+        }
+    }
+}
