@@ -1,5 +1,6 @@
 package io.tidewater.columns.filter;
 
+import io.tidewater.spi.log.Steps;
 import io.tidewater.columns.rollup.Groups;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Columns;
@@ -28,7 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowFilter {
     private static final int BATCH_BYTES = 256 << 10;
-    private static final int STEP_ROWS = 2048;
+    /** About the most that is decoded, or packed, at a time. A larger row goes alone. */
+    private static final int STEP_BYTES = 1 << 20;
+
+    /** What is kept for each row of a step beside its columns. */
+    private static final int ROW_BYTES = 64;
     /** Loading one row by itself costs about as much as this many in a run. */
     private static final int SPARSE_ROWS = 64;
 
@@ -54,6 +59,7 @@ public final class RowFilter {
     private boolean manyGroups;
 
     private int[] selected = new int[0];
+private int loadedFieldId;
     private @Nullable Removal removal;
     private @Nullable Contest contest;
 
@@ -181,20 +187,11 @@ public final class RowFilter {
         return contest == null ? null : contest.top();
     }
 
-    /** Tiny batches are taken several at a time. {@code check} runs now and then, and throws to stop. */
+    /** Tiny batches are taken several at a time, and large ones in parts. {@code check} runs now and then, and throws to stop. */
     public void addAll(List<HotBatch> hot, Runnable check) {
-        int rows = 0;
-        long bytes = 0;
-        for (int start = 0, end = 1; end <= hot.size(); end++) {
-            rows += hot.get(end - 1).rowCount();
-            bytes += hot.get(end - 1).batch().sizeBytes();
-            if (rows >= STEP_ROWS || bytes >= BATCH_BYTES || end == hot.size()) {
-                check.run();
-                addStep(hot.subList(start, end), rows);
-                start = end;
-                rows = 0;
-                bytes = 0;
-            }
+        for (Steps.Step step : Steps.cut(hot, columnsRead(false), ROW_BYTES, STEP_BYTES)) {
+            check.run();
+            addStep(step.batches(), step.rowCount());
         }
     }
 
@@ -265,6 +262,10 @@ public final class RowFilter {
 
     /** The fields that it loads, with those of a position if it is to test positions. */
     public List<Integer> fieldsRead(boolean byPosition) {
+        return columnsRead(byPosition).stream().map(Column::fieldId).distinct().toList();
+    }
+
+    private List<Column> columnsRead(boolean byPosition) {
         List<Column> read = new ArrayList<>(columns);
         conditions.forEach(condition -> read.add(condition.column()));
         if (removal != null) {
@@ -276,7 +277,7 @@ public final class RowFilter {
         if (byPosition) {
             read.addAll(List.of(Column.PARTITION, Column.POSITION));
         }
-        return read.stream().map(Column::fieldId).distinct().toList();
+        return read;
     }
 
     /**
@@ -291,7 +292,13 @@ public final class RowFilter {
     /** Takes rows from anywhere. With {@code only}, those at other positions are left out. */
     public <E extends Exception> void add(int rowCount, Columns.Loader<E> rows, @Nullable Positions only) throws E {
         selectAll(rowCount);
-        Columns<E> source = Columns.of(rows, values);
+        Columns<E> source = Columns.of(
+                (fieldId, into) -> {
+                    rows.load(fieldId, into);
+loadedFieldId = fieldId;
+                    requireFit(into, rows, only);
+                },
+                values);
         int count = narrow(source, selected, rowCount);
         if (count > 0 && removal != null) {
             count = keepRetained(removal, source, rows, count);
@@ -307,6 +314,15 @@ public final class RowFilter {
         if (count > 0) {
             take(source, count);
         }
+    }
+
+    /** A merged page may also hold rows that are later than the cut, and wider than its types. No other row may be. */
+    private <E extends Exception> void requireFit(Values loaded, Columns.Loader<E> rows, @Nullable Positions only) throws E {
+        if (only != null && loaded.hasMisfits()) {
+            Columns.of(rows, partitions).load(Column.PARTITION);
+            Columns.of(rows, positions).load(Column.POSITION);
+        }
+        loaded.requireFit(row -> only == null || only.contains((int) partitions.words[row], positions.words[row]));
     }
 
     private <E extends Exception> int keepRetained(
@@ -329,19 +345,59 @@ public final class RowFilter {
                                 .removes((int) partitions.words[row], positions.words[row], values.words[row]));
     }
 
+    /** Takes the selected rows a part at a time, since a page's nulls and repeated text can be far larger once they are packed. */
     private <E extends Exception> void take(Columns<E> source, int count) throws E {
+        long[] textBytes = groups == null ? textBytesBefore(source, count) : new long[0];
+        long rowBytes = groups != null ? groups.bytesPerGroup() : fixedRowBytes();
+        int mostRows = Math.clamp(STEP_BYTES / rowBytes, 1, count);
+        for (int from = 0, to; from < count; from = to) {
+            to = Math.min(count, from + mostRows);
+            while (textBytes.length > 0 && to > from + 1 && textBytes[to] - textBytes[from] > STEP_BYTES) {
+                to = (from + to) >>> 1;
+            }
+            take(source, to - from == count ? selected : Arrays.copyOfRange(selected, from, to), to - from);
+        }
+    }
+
+    private long fixedRowBytes() {
+        long bytes = 1;
+        for (Column column : columns) {
+            bytes += Math.max(Integer.BYTES, column.type().widthBytes());
+        }
+        return bytes;
+    }
+
+    /** By index, the text in the selected rows before it. It is empty if there is no text to weigh. */
+    private <E extends Exception> long[] textBytesBefore(Columns<E> source, int count) throws E {
+        long[] before = new long[0];
+        for (Column column : count == 1 ? List.<Column>of() : columns) {
+            if (column.type().widthBytes() == 0) {
+                before = before.length == 0 ? new long[count + 1] : before;
+                long[] spans = source.load(column).words;
+                long sum = 0;
+                for (int index = 0; index < count; index++) {
+                    sum += Values.lengthOf(spans[selected[index]]);
+                    before[index + 1] += sum;
+                }
+            }
+        }
+        return before;
+    }
+
+    private <E extends Exception> void take(Columns<E> source, int[] rows, int count) throws E {
         if (groups == null) {
-            // The last condition's column is probably still loaded.
-            int start = conditions.isEmpty()
-                    ? 0
-                    : Math.max(0, columns.indexOf(conditions.getLast().column()));
+            // The column that is still loaded goes first.
+            int start = Math.max(0, columns.size() - 1);
+            while (start > 0 && columns.get(start).fieldId() != loadedFieldId) {
+                start--;
+            }
             for (int done = 0; done < columns.size(); done++) {
                 int index = (start + done) % columns.size();
-                source.load(columns.get(index)).copyTo(output.column(index), selected, count);
+                source.load(columns.get(index)).copyTo(output.column(index), rows, count);
             }
             sendIfFull();
         } else {
-            groups.add(source, selected, count);
+            groups.add(source, rows, count);
             if (groups.isFull()) {
                 flush();
                 manyGroups = true;

@@ -12,6 +12,12 @@ import java.util.List;
 public final class Groups {
     /** Beyond this the tables leave the cache, and partial rows may as well be merged by whoever gets them. */
     private static final int MAX_GROUPS = 1 << 17;
+    /** Nor do they take more than about this, however many keys and measures they have. */
+    private static final long MAX_BYTES = 8 << 20;
+
+    /** For each key and measure of a group, with the room that its arrays keep for growing. */
+    private static final int STATE_BYTES = 64;
+
     /** Each half of a sum has 31 spare bits. */
     private static final long MAX_ROWS = 1 << 30;
 
@@ -48,8 +54,12 @@ public final class Groups {
         return measures.mayHaveOverflowed();
     }
 
+    public long bytesPerGroup() {
+        return (long) STATE_BYTES * Math.max(1, levels.size() + rollup.measures().size());
+    }
+
     public boolean isFull() {
-        return size() >= MAX_GROUPS || rowCount >= MAX_ROWS;
+        return size() >= MAX_GROUPS || size() * bytesPerGroup() >= MAX_BYTES || rowCount >= MAX_ROWS;
     }
 
     /** Adds a row for each group, running {@code afterRows} now and then, and starts afresh. */

@@ -1,5 +1,10 @@
 package io.tidewater.columns.vector;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.ErrorCode;
+import java.util.function.IntPredicate;
+import java.util.BitSet;
+import java.math.BigInteger;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
@@ -32,13 +37,16 @@ public final class Values {
     public boolean hasNulls;
     public int size;
     private final boolean mayNarrow;
+    /** The rows whose stored values do not fit the type. Their words mean nothing. */
+    private final BitSet misfits = new BitSet();
+
     private int lastIndex;
     private int[] ints = new int[0];
     private long[] picked = new long[0];
 
     /**
      * @param mayNarrow whether stored values may be of a wider type. An old cut is read under its own schema, and its rows
-     *     fit that even after compaction has widened them
+     *     fit that even after compaction has widened them. Later rows in the same pages may not: see {@link #requireFit}
      */
     public Values(boolean mayNarrow) {
         this.mayNarrow = mayNarrow;
@@ -128,6 +136,7 @@ public final class Values {
             Arrays.fill(nulls, 0, size, false);
         }
         type = newType;
+misfits.clear();
         hasNulls = false;
         size = 0;
         heap.at = 0;
@@ -185,6 +194,8 @@ public final class Values {
             }
         } else {
             add(fieldId, rows.batch(), rows.fromRow(), rows.rowCount());
+            // Hot rows are only ever pinned up to a cut.
+            requireFit(_ -> true);
         }
     }
 
@@ -230,6 +241,9 @@ public final class Values {
     public void add(Values source, int fromRow, int toRow) {
         int first = grow(toRow - fromRow);
         System.arraycopy(source.words, fromRow, words, first, toRow - fromRow);
+        for (int row = source.misfits.nextSetBit(fromRow); row >= 0 && row < toRow; row = source.misfits.nextSetBit(row + 1)) {
+            misfits.set(first + row - fromRow);
+        }
         if (source.hasNulls) {
             System.arraycopy(source.nulls, fromRow, nulls, first, toRow - fromRow);
             hasNulls = true;
@@ -286,6 +300,9 @@ public final class Values {
         if (!stored.fitsIn(type) && !(mayNarrow && type.fitsIn(stored))) {
             throw mismatch(stored, type);
         }
+        if (!stored.fitsIn(type)) {
+            markMisfits(stored, first);
+        }
         if (stored.widthBytes() == type.widthBytes() || (isWhole(stored) && isWhole(type))) {
             return;
         }
@@ -302,6 +319,40 @@ public final class Values {
                 };
             }
         }
+    }
+
+    private void markMisfits(ColumnType stored, int first) {
+        BigInteger limit = BigInteger.TEN.pow(type.precision());
+        for (int row = first; row < size; row++) {
+            long word = words[row];
+            boolean fits = nulls[row] || switch (type.kind()) {
+                case INTEGER -> word == (int) word;
+                case REAL -> Double.compare((float) Double.longBitsToDouble(word), Double.longBitsToDouble(word)) == 0;
+                default -> (isBinary(stored) ? new BigInteger(heap.array, offsetOf(word), 16) : BigInteger.valueOf(word))
+                        .abs().compareTo(limit) < 0;
+            };
+            if (!fits) {
+                misfits.set(row);
+            }
+        }
+    }
+
+    public boolean hasMisfits() {
+        return !misfits.isEmpty();
+    }
+
+    /** Fails if one of the rows that are read was too wide for the type, which shows that it has a later schema than its reader. */
+    public void requireFit(IntPredicate isRead) {
+        if (hasMisfits() && misfits.stream().anyMatch(isRead)) {
+            throw laterSchema(type);
+        }
+    }
+
+    public static TidewaterException laterSchema(ColumnType wanted) {
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE,
+                "A row was written after its column was widened from %s, but is being read as before; try again, with a newer cut"
+                        .formatted(wanted));
     }
 
     private long store(long high, long low) {

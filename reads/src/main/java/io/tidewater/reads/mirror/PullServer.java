@@ -45,7 +45,7 @@ final class PullServer {
     private final LongAdder sharedAnswers;
 
     // Owned by the loop.
-    private final Cache<Topic, Extractor> extractors = Caches.ofCount(64);
+    
     private final Bytes entries = new Bytes();
     private final Cache<Division, Extracts> shared = Caches.ofCount(64);
     private final Extracts.Budget sharedBudget;
@@ -143,8 +143,7 @@ final class PullServer {
         }
         PositionRanges lacking = PositionRanges.of(partition, end, through);
         try (HotRows rows = sources.hotTier().pin(whole.subject.tableId(), lacking, STEP_BYTES)) {
-            if (rows.covered().equals(lacking)) {
-                extract(whole, rows, since);
+            if (rows.covered().equals(lacking) && extract(whole, rows, since).equals(lacking)) {
                 extracts.append(partition, through, since, entries);
             } else {
                 extracts.restart(partition, through);
@@ -152,10 +151,9 @@ final class PullServer {
         }
     }
 
-    private void extract(Topic topic, HotRows rows, long since) {
+    private PositionRanges extract(Topic topic, HotRows rows, long since) {
         entries.at = 0;
-        Caches.getOrCompute(extractors, topic, () -> new Extractor(topic.layout))
-                .addHot(rows.batches(), since, entries);
+        return new Extractor(topic.layout).addHot(rows, since, entries, STEP_BYTES);
     }
 
     private Rounds.Answer readAlone(MirrorProtocol.Pull pull, MirrorProtocol.Part part, long[] through) {
@@ -171,8 +169,8 @@ final class PullServer {
         // Most rows are of other shards and cost little, and a shard that is seldom read should not need several trips.
         long stepBytes = STEP_BYTES * Math.min(subject.shardCount(), MAX_STEPS_FOR_SHARD);
         try (HotRows rows = sources.hotTier().pin(subject.tableId(), wanted, stepBytes)) {
-            PositionRanges covered = rows.covered();
-            int range = 0;
+            PositionRanges covered = extract(pull.topic(), rows, pull.since());
+int range = 0;
             for (int index = 0; index < through.length; index++) {
                 boolean isCovered = range < covered.size()
                         && covered.partition(range) == part.partitions()[index]
@@ -182,7 +180,6 @@ final class PullServer {
             if (range == 0 || range < covered.size()) {
                 throw new TidewaterException(ErrorCode.CUT_EXPIRED, "The mirror's next rows have left the hot tier");
             }
-            extract(pull.topic(), rows, pull.since());
             return new Rounds.Answer(through, covered.equals(wanted), Arrays.copyOf(entries.array, entries.at));
         }
     }

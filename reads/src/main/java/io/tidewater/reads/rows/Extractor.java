@@ -1,5 +1,9 @@
 package io.tidewater.reads.rows;
 
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Position;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.Steps;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
@@ -17,8 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a subject's <i>entries</i>: for each row an i64 key word, and the row in its layout. One thread uses it. */
 public final class Extractor {
-    /** A column of this many rows stays in a core's cache. */
-    private static final int STEP_ROWS = 16_384;
+    /** This much is decoded at a time, and stays in a core's cache. */
+    private static final int STEP_BYTES = 256 << 10;
+
+    /** A table with a larger row is left to the general path, which does not keep a copy of it for each statement. */
+    private static final int MAX_ROW_BYTES = 2 << 20;
 
     private final Subject subject;
     private final RowLayout layout;
@@ -44,18 +51,26 @@ public final class Extractor {
         grouping = rollup == null ? null : Merging.byPlace(rollup, inputs, function -> function);
     }
 
-    /** Adds the table's hot rows from a time on. */
-    public void addHot(List<HotBatch> batches, long since, Bytes out) {
-        int count = 0;
-        for (int start = 0, end = 1; end <= batches.size(); end++) {
-            count += batches.get(end - 1).rowCount();
-            if (count >= STEP_ROWS || end == batches.size()) {
-                List<HotBatch> step = batches.subList(start, end);
-                addStep(step, count, since, out);
-                start = end;
-                count = 0;
+    /**
+     * Adds the table's hot rows from a time on, until {@code out} has about {@code maxBytes}. That can be within a batch.
+     *
+     * @return the ranges that it has got through
+     */
+    public PositionRanges addHot(HotRows hot, long since, Bytes out, long maxBytes) {
+        for (Steps.Step step : Steps.cut(hot.batches(), inputs, Long.BYTES, STEP_BYTES)) {
+            if (step.sizeBytes() > MAX_ROW_BYTES) {
+                throw new TidewaterException(ErrorCode.TOO_LARGE, "A row is too large for a mirror");
+            }
+            addStep(step.batches(), step.rowCount(), since, out);
+            if (out.at >= maxBytes) {
+                HotBatch last = step.batches().getLast();
+                PositionRanges ofLast = PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
+                return hot.covered()
+                        .onlyPartitions(partition -> partition < last.partition())
+                        .plus(hot.covered().intersect(ofLast));
             }
         }
+        return hot.covered();
     }
 
     /** Adds rows that have the subject's own columns, in order. */

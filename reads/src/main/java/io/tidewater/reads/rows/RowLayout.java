@@ -120,7 +120,9 @@ public final class RowLayout {
     public @Nullable Frame read(List<KeyRows> found, long since, long floor) {
         int most = 0;
         for (KeyRows rows : found) {
-            most += (rows.to() - rows.from()) / Math.max(1, fixedBytes > 0 ? fixedBytes : maskBytes + order.length);
+            for (int at = rows.from(); at < rows.to(); at += sizeAt(rows.bytes(), at)) {
+                most++;
+            }
         }
         Values[] columns = new Values[subject.columns().size()];
         for (int index = 0; index < columns.length; index++) {

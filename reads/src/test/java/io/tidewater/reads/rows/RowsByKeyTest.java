@@ -64,7 +64,7 @@ class RowsByKeyTest {
         }
         RowLayout layout = new RowLayout(subject);
         Bytes entries = new Bytes();
-        new Extractor(layout).addHot(List.of(new HotBatch(0, 1, batch.build(), 0, 50 * KEYS)), Subject.ALWAYS, entries);
+        new Extractor(layout).addMade(batch.build(), Subject.ALWAYS, entries);
         RowsByKey rows = new RowsByKey(layout);
         rows.add(entries.array, entries.at, RowsByKey.PARTS);
         return rows;

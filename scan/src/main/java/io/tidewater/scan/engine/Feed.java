@@ -21,6 +21,9 @@ final class Feed {
     private final RowSource source;
     private final RowSource.Pieces pieces;
     private final BatchBuilder builder;
+
+/** A batch leaves out its null columns, so its own size does not bound this. */
+private final int mostRows;
     private @Nullable HotBatch piece;
     private int nextRow;
 
@@ -28,6 +31,7 @@ final class Feed {
         this.wanted = wanted;
         this.source = source;
         pieces = source.open().get();
+        mostRows = Math.min(ENOUGH_ROWS, PORTION_BYTES / (Long.BYTES * Math.max(1, wanted.columns().size())));
         builder = new BatchBuilder(Results.carriersOf(
                 wanted.columns().stream().map(source.columns()::get).toList()));
     }
@@ -50,7 +54,7 @@ final class Feed {
             long rowsThatFit = (long) PORTION_BYTES
                     * piece.batch().rowCount()
                     / piece.batch().sizeBytes();
-            int count = Math.clamp(Math.min(rowsThatFit, ENOUGH_ROWS), 1, piece.toRow() - nextRow);
+            int count = Math.clamp(Math.min(rowsThatFit, mostRows), 1, piece.toRow() - nextRow);
             for (int index = 0; index < columns.size(); index++) {
                 source.copy(columns.get(index), piece, nextRow, count, builder.column(index));
             }

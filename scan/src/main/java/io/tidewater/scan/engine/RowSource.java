@@ -1,5 +1,6 @@
 package io.tidewater.scan.engine;
 
+import io.tidewater.columns.vector.Values;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ResultColumn;
@@ -78,6 +79,8 @@ record RowSource(
             int index = piece.batch().indexOf(fields[column]);
             if (index < 0) {
                 out.addNulls(count);
+            } else if (!piece.batch().column(index).type().fitsIn(out.column().type())) {
+                throw Values.laterSchema(out.column().type());
             } else {
                 out.addRows(piece.batch().column(index), from, from + count);
             }
