@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 /**
  * One position for each partition of a table. Nobody changes the array once the cut is made.
  *
- * @param schemaVersion the schema under which the cut is read
+ * @param schemaVersion the schema under which the cut is read. No row up to the positions has a later one
  * @param floors the rows that these remove are outside the cut
  */
 public record Cut(long tableId, long[] positions, int schemaVersion, Floors floors) {
@@ -22,6 +22,20 @@ public record Cut(long tableId, long[] positions, int schemaVersion, Floors floo
 
     public Cut withPositions(long[] others) {
         return new Cut(tableId, others, schemaVersion, floors);
+    }
+
+    public Cut withFloors(Floors others) {
+        return new Cut(tableId, positions, schemaVersion, others);
+    }
+
+    /**
+     * The least cut that has all of both, which must have the same partitions. It reads no row under a schema older than the
+     * one that came with its position, and has none that either's floors remove.
+     */
+    public Cut join(Cut other) {
+        long[] higher = new long[positions.length];
+        Arrays.setAll(higher, partition -> Math.max(positions[partition], other.positions[partition]));
+        return new Cut(tableId, higher, Math.max(schemaVersion, other.schemaVersion), floors.plus(other.floors));
     }
 
     /** Whether every position is at or past the given one. */

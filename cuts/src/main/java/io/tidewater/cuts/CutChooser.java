@@ -7,9 +7,11 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.cuts.route.LeaderRouter;
 import io.tidewater.cuts.route.Round;
+import io.tidewater.cuts.route.Tables;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
@@ -38,14 +40,24 @@ final class CutChooser {
     private final Fanout fanout;
     private final LeaderRouter router;
     private final Catalog catalog;
+    private final Tables tables;
+    private final FloorsInForce floors;
     private final Isolation isolation;
     private final ScheduledExecutorService timer;
 
     CutChooser(
-            Fanout fanout, LeaderRouter router, Catalog catalog, Isolation isolation, ScheduledExecutorService timer) {
+            Fanout fanout,
+            LeaderRouter router,
+            Catalog catalog,
+            Tables tables,
+            FloorsInForce floors,
+            Isolation isolation,
+            ScheduledExecutorService timer) {
         this.fanout = fanout;
         this.router = router;
         this.catalog = catalog;
+        this.tables = tables;
+        this.floors = floors;
         this.isolation = isolation;
         this.timer = timer;
     }
@@ -55,7 +67,7 @@ final class CutChooser {
             TablePlacement table, TableMemory memory, List<Token> after, boolean staleOk, Deadline deadline) {
         List<Token.Mark> marks = TokenMarks.in(table.definition(), after);
         List<Token.Mark> doubted =
-                unproved(marks, memory, catalog.knownBoundary(table.definition().id()));
+                unproved(marks, catalog.knownBoundary(table.definition().id()));
         // Only its leader can tell whether a position of another epoch survived.
         if (staleOk
                 || doubted.stream()
@@ -68,8 +80,7 @@ final class CutChooser {
                 .thenCompose(shared -> shared.cut().schemaVersion()
                                         >= table.definition().schema().version()
                                 && doubted.stream()
-                                        .allMatch(mark ->
-                                                TableMemory.proves(shared.cut().positions(), mark))
+                                        .allMatch(mark -> proves(shared.cut().positions(), mark))
                         ? CompletableFuture.completedFuture(shared)
                         : gather(table, memory, marks, false, deadline));
     }
@@ -77,17 +88,12 @@ final class CutChooser {
     private CompletableFuture<Cuts.Chosen> gather(
             TablePlacement table, TableMemory memory, List<Token.Mark> marks, boolean staleOk, Deadline deadline) {
         TableDefinition definition = table.definition();
-        return catalog.pin(definition.id(), deadline).thenCompose(version -> {
-            long[] boundary = version.boundary();
-            Floors floors = version.floors();
-            version.close();
+        return durable(definition.id(), deadline).thenCompose(start -> {
             // A partition that does not answer is read at the boundary, unless a token reaches beyond it.
-            Set<Integer> required = marks.stream()
-                    .filter(mark -> !TableMemory.proves(boundary, mark))
-                    .map(Token.Mark::partition)
-                    .collect(Collectors.toSet());
-            Gathering gathering = new Gathering(table, boundary.clone(), unproved(marks, memory, boundary), deadline);
-            Round<Integer> round = new HedgedRound<>(gathering, gathering::askFollowers, fanout.lateNodes(), timer);
+            List<Token.Mark> doubted = unproved(marks, start.positions());
+            Set<Integer> required = doubted.stream().map(Token.Mark::partition).collect(Collectors.toSet());
+            Gathering gathering = new Gathering(table, doubted, deadline);
+            Round<Integer> round = gathering.hedged();
             CompletableFuture<List<Integer>> skipped = !staleOk
                     ? CompletableFuture.completedFuture(List.of())
                     : memory.silence.ask(
@@ -105,102 +111,130 @@ final class CutChooser {
                     unanswered,
                     () -> gathering.heardOthers,
                     () -> gathering.giveUp(unanswered, staleOk ? required::contains : _ -> true));
-            return unanswered.thenCombine(skipped, (missing, behind) -> {
+            return unanswered.thenCompose(missing -> skipped.thenCompose(behind -> {
                 if (!missing.isEmpty()) {
                     throw router.unreachable(definition.id(), missing);
                 }
-                long[] positions = gathering.positions(catalog.knownBoundary(definition.id()));
-                memory.replicated = positions;
-                return new Cuts.Chosen(
-                        new Cut(
-                                definition.id(),
-                                positions,
-                                Math.max(definition.schema().version(), gathering.schemaVersion),
-                                // One may have been committed while a token was awaited.
-                                floors.plus(knownFloors(definition.id()))),
-                        behind.stream()
-                                .sorted()
-                                .map(partition -> memory.silence.laggard(table, partition))
-                                .toList());
-            });
+                List<Laggard> laggards = behind.stream()
+                        .sorted()
+                        .map(partition -> memory.silence.laggard(table, partition))
+                        .toList();
+                Cut given = gathering.cut();
+                CompletableFuture<Cut> whole = behind.isEmpty()
+                        ? CompletableFuture.completedFuture(given)
+                        : withDurable(given, start, deadline);
+                return whole.thenCompose(cut -> finish(cut, deadline)).thenApply(cut -> new Cuts.Chosen(cut, laggards));
+            }));
         });
     }
 
+    /**
+     * While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make every
+     * file be filtered by position, so it is raised, unless that might take in rows of a later schema.
+     */
+    private CompletableFuture<Cut> finish(Cut cut, Deadline deadline) {
+        return floors.of(cut.tableId(), deadline)
+                .thenCompose(inForce -> durable(cut.tableId(), deadline)
+                        .thenApply(durable -> (durable.schemaVersion() <= cut.schemaVersion() ? cut.join(durable) : cut)
+                                .withFloors(inForce)));
+    }
+
+    /** The boundary of the catalog version that this node knows, without its floors. */
+    private CompletableFuture<Cut> durable(long tableId, Deadline deadline) {
+        return catalog.pin(tableId, deadline).thenApply(version -> {
+            try (version) {
+                return new Cut(tableId, version.boundary(), version.schemaVersion(), Floors.NONE);
+            }
+        });
+    }
+
+    /** Joins durable positions. The catalog's schema may be one that the controller has yet to publish, and no row has. */
+    private CompletableFuture<Cut> withDurable(Cut cut, Cut durable, Deadline deadline) {
+        if (durable.schemaVersion() <= cut.schemaVersion()) {
+            return CompletableFuture.completedFuture(cut.join(durable));
+        }
+        return tables.withSchema(cut.tableId(), durable.schemaVersion(), deadline)
+                .thenApply(table -> cut.join(new Cut(
+                        cut.tableId(),
+                        durable.positions(),
+                        table.definition().schema().version(),
+                        Floors.NONE)));
+    }
+
     /** Exactly the cut that the tokens make together, once each of their positions is known to be replicated. */
-    CompletableFuture<Cuts.Chosen> exact(
-            TablePlacement table, TableMemory memory, List<Token> after, List<Token> at, Deadline deadline) {
+    CompletableFuture<Cuts.Chosen> exact(TablePlacement table, List<Token> after, List<Token> at, Deadline deadline) {
         TableDefinition definition = table.definition();
         List<Token.Mark> marks = TokenMarks.in(definition, at);
-        List<Cut> cuts = at.stream()
-                .flatMap(token -> token.cuts().stream())
-                .filter(cut -> cut.tableId() == definition.id())
-                .toList();
-        long covered = marks.stream().mapToInt(Token.Mark::partition).distinct().count();
-        if (cuts.isEmpty() && covered < definition.partitionCount()) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_TOKEN,
-                    "The 'at' tokens cover %d of the %d partitions of table %s; use a query's cut or a watermark's token, or pass them as 'after'"
-                            .formatted(covered, definition.partitionCount(), definition.name()));
-        }
+        List<Token.Mark> lower = TokenMarks.in(definition, after);
         long[] positions = new long[definition.partitionCount()];
         marks.forEach(mark -> positions[mark.partition()] = Math.max(positions[mark.partition()], mark.position()));
-        Cut cut = new Cut(
-                definition.id(),
-                positions,
-                cuts.stream()
-                        .mapToInt(Cut::schemaVersion)
-                        .max()
-                        .orElse(definition.schema().version()),
-                cuts.stream().map(Cut::floors).reduce(Floors::plus).orElseGet(() -> knownFloors(definition.id())));
-        if (cut.floors().all().size() > Floors.MAX_COUNT) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_TOKEN, "The 'at' tokens name more retention floors than a table can have");
-        }
-        if (cut.schemaVersion() < 1 || cut.schemaVersion() > definition.schema().version()) {
-            throw new TidewaterException(
-                    ErrorCode.INVALID_TOKEN,
-                    "The token names a schema that table %s has not had".formatted(definition.name()));
-        }
-        List<Token.Mark> lower = TokenMarks.in(definition, after);
-        List<Token.Mark> toCheck = unproved(
-                Stream.concat(marks.stream(), lower.stream()).toList(), memory, catalog.knownBoundary(definition.id()));
-        return router.askInRounds(
-                        definition.id(),
-                        toCheck,
-                        Token.Mark::partition,
-                        deadline,
-                        StageProtocol.awaiting(fanout, definition.id(), () -> Stage.REPLICATED, deadline))
-                .thenApply(missing -> {
+        Cut named = joinedCuts(definition, at, marks);
+
+        long[] boundary = catalog.knownBoundary(definition.id());
+        List<Token.Mark> doubted =
+                unproved(Stream.concat(marks.stream(), lower.stream()).toList(), boundary);
+        Gathering gathering = new Gathering(table, doubted, deadline);
+        List<Integer> asked =
+                doubted.stream().map(Token.Mark::partition).distinct().toList();
+        return router.askInRounds(definition.id(), asked, Integer::intValue, deadline, gathering.hedged())
+                .thenCompose(missing -> {
                     if (!missing.isEmpty()) {
-                        throw router.unreachable(
-                                definition.id(),
-                                missing.stream().map(Token.Mark::partition).toList());
+                        throw router.unreachable(definition.id(), missing);
                     }
                     if (lower.stream().anyMatch(mark -> mark.position() > positions[mark.partition()])) {
                         throw new TidewaterException(
                                 ErrorCode.INVALID_REQUEST, "An 'after' or 'since' token lies beyond the 'at' cut");
                     }
-                    return new Cuts.Chosen(cut, List.of());
-                });
-    }
-
-    /** The retention floors for a cut made now, without waiting for the catalog. */
-    Floors knownFloors(long tableId) {
-        return catalog.pin(tableId, Deadline.afterMillis(1_000))
-                .thenApply(version -> {
-                    try (version) {
-                        return version.floors();
+                    if (named != null && named.covers(positions)) {
+                        return CompletableFuture.completedFuture(named);
                     }
+                    // A write's token names no schema, so those who proved it give one. Nor does it name floors, so it
+                    // expires under any that removes a row of it.
+                    Cut given = named == null ? gathering.cut() : named.join(gathering.cut());
+                    return boundary == null
+                            ? CompletableFuture.completedFuture(given)
+                            : durable(definition.id(), deadline)
+                                    .thenCompose(durable -> withDurable(given, durable, deadline));
                 })
-                .exceptionally(_ -> Floors.NONE)
-                .getNow(Floors.NONE);
+                .thenApply(cut -> new Cuts.Chosen(cut.withPositions(positions), List.of()));
     }
 
-    private static List<Token.Mark> unproved(List<Token.Mark> marks, TableMemory memory, long @Nullable [] boundary) {
-        long[] replicated = memory.replicated;
+    /** Null if the tokens are all of writes, which must then cover the table. */
+    private static @Nullable Cut joinedCuts(TableDefinition table, List<Token> at, List<Token.Mark> marks) {
+        Cut joined = at.stream()
+                .flatMap(token -> token.cuts().stream())
+                .filter(cut -> cut.tableId() == table.id())
+                .reduce(Cut::join)
+                .orElse(null);
+        if (joined == null) {
+            long covered =
+                    marks.stream().mapToInt(Token.Mark::partition).distinct().count();
+            if (covered < table.partitionCount()) {
+                throw new TidewaterException(
+                        ErrorCode.INVALID_TOKEN,
+                        "The 'at' tokens cover %d of the %d partitions of table %s; use a query's cut or a watermark's token, or pass them as 'after'"
+                                .formatted(covered, table.partitionCount(), table.name()));
+            }
+        } else if (joined.floors().all().size() > Floors.MAX_COUNT) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN, "The 'at' tokens name more retention floors than a table can have");
+        } else if (joined.schemaVersion() < 1
+                || joined.schemaVersion() > table.schema().version()) {
+            throw new TidewaterException(
+                    ErrorCode.INVALID_TOKEN,
+                    "The token names a schema that table %s has not had".formatted(table.name()));
+        }
+        return joined;
+    }
+
+    private static List<Token.Mark> unproved(List<Token.Mark> marks, long @Nullable [] boundary) {
         return marks.stream()
-                .filter(mark -> !TableMemory.proves(replicated, mark) && !TableMemory.proves(boundary, mark))
+                .filter(mark -> boundary == null || !proves(boundary, mark))
                 .toList();
+    }
+
+    private static boolean proves(long[] replicated, Token.Mark mark) {
+        return Position.proves(replicated[mark.partition()], mark.position());
     }
 
     /** The positions of one cut, as the leaders' answers come in. */
@@ -218,15 +252,20 @@ final class CutChooser {
         private volatile boolean heardOthers;
 
         /** ALTER TABLE does not wait for a node that is paused or cut off, so the leaders may know better than this one. */
-        private volatile int schemaVersion;
+        private int schemaVersion;
 
-        Gathering(TablePlacement table, long[] start, List<Token.Mark> marks, Deadline deadline) {
+        Gathering(TablePlacement table, List<Token.Mark> marks, Deadline deadline) {
             this.table = table;
             this.tableId = table.definition().id();
-            this.positions = start;
+            this.positions = new long[table.definition().partitionCount()];
+            this.schemaVersion = table.definition().schema().version();
             this.marks = marks.stream().collect(Collectors.groupingBy(Token.Mark::partition));
             this.deadline = deadline;
-            this.givenBy = new int[start.length];
+            this.givenBy = new int[positions.length];
+        }
+
+        Round<Integer> hedged() {
+            return new HedgedRound<>(this, this::askFollowers, fanout.lateNodes(), timer);
         }
 
         @Override
@@ -275,7 +314,7 @@ final class CutChooser {
             return take(node, answer, asked).isEmpty()
                     && asked.stream()
                             .flatMap(partition -> marks.getOrDefault(partition, List.of()).stream())
-                            .allMatch(mark -> TableMemory.proves(positions, mark));
+                            .allMatch(mark -> proves(positions, mark));
         }
 
         /** Ends the wait with the needed partitions that no answer has had, if there are any. */
@@ -325,16 +364,9 @@ final class CutChooser {
             return rest;
         }
 
-        /**
-         * While a slow leader was awaited, the others' rows may have become durable. A cut below the boundary would make
-         * every file be filtered by position, so it is raised.
-         */
-        synchronized long[] positions(long @Nullable [] boundary) {
-            long[] cut = positions.clone();
-            for (int partition = 0; boundary != null && partition < cut.length; partition++) {
-                cut[partition] = Math.max(cut[partition], boundary[partition]);
-            }
-            return cut;
+        /** Each position under a schema that came with it. It has no floors. */
+        synchronized Cut cut() {
+            return new Cut(tableId, positions.clone(), schemaVersion, Floors.NONE);
         }
     }
 }

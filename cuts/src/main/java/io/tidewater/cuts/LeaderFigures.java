@@ -125,9 +125,13 @@ final class LeaderFigures {
     }
 
     private StageProtocol.Replicated withSchema(long tableId, long[] positions) {
+        return StageProtocol.Replicated.of(schemaVersion(tableId), positions);
+    }
+
+    /** A node takes no row of a schema that it has not heard of, so this covers all positions that were read before it. */
+    private int schemaVersion(long tableId) {
         TablePlacement table = cluster.state().tables().get(tableId);
-        return StageProtocol.Replicated.of(
-                table == null ? 0 : table.definition().schema().version(), positions);
+        return table == null ? 0 : table.definition().schema().version();
     }
 
     /** A leader that has only just begun gets a moment to learn the catalog version, rather than give no durable figure. */
@@ -161,6 +165,7 @@ final class LeaderFigures {
                 .prove(table.id())
                 .thenApplyAsync(
                         led -> new StageProtocol.Figures(
+                                schemaVersion(table.id()),
                                 led.stream().mapToInt(LedPartition::partition).toArray(),
                                 Stage.allOf(table).stream()
                                         .map(stage -> stage.isInLog()

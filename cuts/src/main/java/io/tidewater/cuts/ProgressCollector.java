@@ -15,7 +15,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one {@link TableProgress} from the leaders. It answers even while some of them do not. */
 final class ProgressCollector {
@@ -26,10 +28,12 @@ final class ProgressCollector {
     private final Map<Stage, TableProgress.OfStage> stages = new LinkedHashMap<>();
     private final Map<String, Long> changeCounts = new HashMap<>();
     private final BitSet answered = new BitSet();
+    private int schemaVersion;
     private boolean finished;
 
     private ProgressCollector(TablePlacement table) {
         this.table = table;
+        this.schemaVersion = table.definition().schema().version();
         int count = table.definition().partitionCount();
         for (Stage stage : Stage.allOf(table.definition())) {
             long[] positions = new long[count];
@@ -43,10 +47,12 @@ final class ProgressCollector {
             LeaderRouter router,
             TablePlacement table,
             TableMemory memory,
-            Floors floors,
+            FloorsInForce floors,
             Deadline deadline) {
         ProgressCollector collector = new ProgressCollector(table);
         long tableId = table.definition().id();
+        CompletableFuture<Optional<Floors>> inForce = floors.of(tableId, deadline.atMostMillis(PATIENCE_MILLIS))
+                .handle((known, _) -> Optional.ofNullable(known));
         return memory.silence
                 .ask(
                         router,
@@ -61,7 +67,7 @@ final class ProgressCollector {
                                         Deadline.afterMillis(PATIENCE_MILLIS)),
                                 (nodeId, answer) -> answer.thenApply(figures ->
                                         collector.take(nodeId, figures, asked.getOrDefault(nodeId, List.of())))))
-                .thenApply(_ -> collector.finish(memory.silence, floors));
+                .thenCombine(inForce, (_, known) -> collector.finish(memory.silence, known.orElse(null)));
     }
 
     private synchronized List<Integer> take(String nodeId, StageProtocol.Figures figures, List<Integer> asked) {
@@ -69,6 +75,7 @@ final class ProgressCollector {
         Arrays.stream(figures.partitions()).forEach(given::set);
         if (!finished) {
             changeCounts.put(nodeId, figures.changeCount());
+            schemaVersion = Math.max(schemaVersion, figures.schemaVersion());
             for (StageProtocol.StageFigures from : figures.stages()) {
                 TableProgress.OfStage to = stages.get(from.stage());
                 for (int index = 0; to != null && index < figures.partitions().length; index++) {
@@ -83,7 +90,7 @@ final class ProgressCollector {
         return asked.stream().filter(partition -> !given.get(partition)).toList();
     }
 
-    private synchronized TableProgress finish(Silence silence, Floors floors) {
+    private synchronized TableProgress finish(Silence silence, @Nullable Floors floors) {
         finished = true;
         for (int partition = answered.nextClearBit(0);
                 partition < table.definition().partitionCount();
@@ -94,6 +101,6 @@ final class ProgressCollector {
                 stage.reasons()[partition] = laggard.reason();
             }
         }
-        return new TableProgress(table, List.copyOf(stages.values()), floors, Map.copyOf(changeCounts));
+        return new TableProgress(table, List.copyOf(stages.values()), schemaVersion, floors, Map.copyOf(changeCounts));
     }
 }

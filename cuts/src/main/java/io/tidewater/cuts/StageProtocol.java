@@ -45,7 +45,8 @@ final class StageProtocol {
     /** One stage on one leader, in the order of {@link Figures#partitions}. */
     record StageFigures(Stage stage, long[] positions, int[] lagMillis, String reason) {}
 
-    record Figures(int[] partitions, List<StageFigures> stages, long changeCount) {}
+    /** The schema is read after the positions, so it covers them. */
+    record Figures(int schemaVersion, int[] partitions, List<StageFigures> stages, long changeCount) {}
 
     /** The partitions of a table that one node leads. */
     record Led(long tableId, String leaderId) {}

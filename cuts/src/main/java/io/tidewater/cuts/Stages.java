@@ -41,6 +41,7 @@ public final class Stages implements Cuts {
     private final Tables tables;
     private final LeaderRouter router;
     private final CutChooser chooser;
+    private final FloorsInForce floors;
     private final Catalog catalog;
     private final Executor executor;
     private final Map<Long, TableMemory> memories = new ConcurrentHashMap<>();
@@ -58,8 +59,9 @@ public final class Stages implements Cuts {
         this.router = router;
         this.executor = timer;
         this.catalog = sources.catalog();
-        this.chooser =
-                new CutChooser(fanout, router, sources.catalog(), new Isolation(node.nodeId(), cluster, timer), timer);
+        this.floors = new FloorsInForce(cluster, catalog);
+        this.chooser = new CutChooser(
+                fanout, router, catalog, tables, floors, new Isolation(node.nodeId(), cluster, timer), timer);
         cluster.subscribe(state -> memories.keySet().retainAll(state.tables().keySet()));
 
         LeaderFigures figures = new LeaderFigures(cluster, sources, node.background(), timer);
@@ -107,7 +109,7 @@ public final class Stages implements Cuts {
                 .thenCompose(_ -> tables.withSchema(tableId, schemaVersion, deadline))
                 .thenCompose(table -> at.isEmpty()
                         ? chooser.latest(table, memoryOf(table), after, staleOk, deadline)
-                        : chooser.exact(table, memoryOf(table), after, at, deadline));
+                        : chooser.exact(table, after, at, deadline));
     }
 
     @Override
@@ -151,8 +153,8 @@ public final class Stages implements Cuts {
 
     public CompletableFuture<TableProgress> progress(long tableId, Deadline deadline) {
         return tables.byId(tableId, deadline)
-                .thenCompose(table -> ProgressCollector.collect(
-                        fanout, router, table, memoryOf(table), chooser.knownFloors(tableId), deadline));
+                .thenCompose(
+                        table -> ProgressCollector.collect(fanout, router, table, memoryOf(table), floors, deadline));
     }
 
     /** Completes when a figure may have changed since it was collected, and at the deadline otherwise. */

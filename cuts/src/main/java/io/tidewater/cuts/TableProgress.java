@@ -6,7 +6,6 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
 import io.tidewater.spi.cluster.TablePlacement;
-import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -19,9 +18,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Every stage of one table, as collected from its leaders.
  *
+ * @param schemaVersion no row up to any figure has a later one
+ * @param floors null if this node cannot tell them now. No stage has a token then
  * @param changeCounts by leader, what to pass to {@link Stages#awaitChange}
  */
-public record TableProgress(TablePlacement table, List<OfStage> stages, Floors floors, Map<String, Long> changeCounts) {
+public record TableProgress(
+        TablePlacement table,
+        List<OfStage> stages,
+        int schemaVersion,
+        @Nullable Floors floors,
+        Map<String, Long> changeCounts) {
     /** A partition is named as behind once it lags by this much. */
     private static final int BEHIND_MILLIS = 1_000;
     /** Rows become durable in batches, so that stage lags by seconds when all is well. */
@@ -67,11 +73,9 @@ public record TableProgress(TablePlacement table, List<OfStage> stages, Floors f
     }
 
     private @Nullable Token token(OfStage stage) {
-        TableDefinition definition = table.definition();
-        return Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
+        return floors == null || Arrays.stream(stage.positions()).anyMatch(position -> position == Watermarks.UNPROVEN)
                 ? null
-                : Token.of(List.of(new Cut(
-                        definition.id(), stage.positions(), definition.schema().version(), floors)));
+                : Token.of(List.of(new Cut(table.definition().id(), stage.positions(), schemaVersion, floors)));
     }
 
     /** Those without a figure come first, and then the worst. */

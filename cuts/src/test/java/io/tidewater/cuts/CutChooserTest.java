@@ -7,9 +7,12 @@ import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
+import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.cuts.route.LeaderRouter;
+import io.tidewater.cuts.route.Tables;
 import io.tidewater.peers.testing.LoopbackNode;
 import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Cluster;
@@ -25,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +41,8 @@ class CutChooserTest {
             "current",
             1);
     private final ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(1L, table));
+
+    private final TableMemory memory = new TableMemory(2);
 
     /** Closing it would wait out an alarm that is cancelled only just after the answer. */
     @AutoClose("shutdownNow")
@@ -72,19 +78,92 @@ class CutChooserTest {
         }
     }
 
+    @Test
+    void aWritesTokenBeyondACutIsReadUnderItsLeadersSchema(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
+            LoopbackNode.introduce(List.of(stale, current));
+            answerCuts(current, new StageProtocol.Replicated(2, new int[] {1}, new long[] {9}));
+            Token cut = Token.of(List.of(new Cut(1, new long[] {0, 5}, 1, Floors.NONE)));
+
+            assertThat(at(stale, cut).schemaVersion()).isEqualTo(1);
+            assertThat(at(stale, cut, Token.of(1, 1, 7))).isEqualTo(new Cut(1, new long[] {0, 7}, 2, Floors.NONE));
+        }
+    }
+
+    @Test
+    void writesTokensAloneTakeNoFloors(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
+            LoopbackNode.introduce(List.of(stale, current));
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {9}));
+            answerCuts(current, new StageProtocol.Replicated(1, new int[] {1}, new long[] {9}));
+
+            assertThat(at(stale, Token.of(1, 0, 5), Token.of(1, 1, 7)))
+                    .isEqualTo(new Cut(1, new long[] {5, 7}, 1, Floors.NONE));
+        }
+    }
+
+    @Test
+    void aRowThatThisNodeHasSeenReplicatedCanStillBeLost(@TempDir Path directory) {
+        try (LoopbackNode stale = new LoopbackNode("stale", directory, Map.of());
+                LoopbackNode current = new LoopbackNode("current", directory, Map.of())) {
+            LoopbackNode.introduce(List.of(stale, current));
+            long row = Position.of(1, 7);
+            AtomicLong replicated = new AtomicLong(row);
+            answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
+            current.context()
+                    .peers()
+                    .fanout()
+                    .serve(
+                            StageProtocol.CUT,
+                            (_, after, _) -> after.marks().stream()
+                                            .allMatch(mark -> Position.proves(replicated.get(), mark.position()))
+                                    ? CompletableFuture.completedFuture(new StageProtocol.Replicated(
+                                            1, new int[] {1}, new long[] {replicated.get()}))
+                                    : CompletableFuture.failedFuture(
+                                            new TidewaterException(ErrorCode.POSITION_LOST, "Lost")));
+            Token seen = Token.of(List.of(latestOn(stale, CompletableFuture.completedFuture(state))));
+
+            // This node has not even heard of the new epoch.
+            replicated.set(Position.of(2, 0));
+
+            assertThatThrownBy(() -> at(stale, seen)).hasMessageContaining("Lost");
+            assertThatThrownBy(() -> chooserOn(stale, new CompletableFuture<>())
+                            .latest(table, memory, List.of(seen), false, Deadline.afterMillis(60_000))
+                            .join())
+                    .hasMessageContaining("Lost");
+        }
+    }
+
     private Cut latestOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
-        Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
-        TableVersion empty = answering(TableVersion.class, Map.of("boundary", new long[2], "floors", Floors.NONE));
-        Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
-        return new CutChooser(
-                        node.context().peers().fanout(),
-                        new LeaderRouter(cluster, timer),
-                        catalog,
-                        new Isolation(node.context().nodeId(), cluster, timer),
-                        timer)
-                .latest(table, new TableMemory(2), List.of(), false, Deadline.afterMillis(3_600_000))
+        return chooserOn(node, refreshed)
+                .latest(table, memory, List.of(), false, Deadline.afterMillis(3_600_000))
                 .join()
                 .cut();
+    }
+
+    private Cut at(LoopbackNode node, Token... tokens) {
+        return chooserOn(node, new CompletableFuture<>())
+                .exact(table, List.of(), List.of(tokens), Deadline.afterMillis(60_000))
+                .join()
+                .cut();
+    }
+
+    private CutChooser chooserOn(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
+        Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
+        TableVersion empty = answering(
+                TableVersion.class,
+                Map.of("boundary", new long[2], "schemaVersion", 1, "floors", Floors.of(1, new long[] {5, 5})));
+        Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
+        return new CutChooser(
+                node.context().peers().fanout(),
+                new LeaderRouter(cluster, timer),
+                catalog,
+                new Tables(cluster),
+                new FloorsInForce(cluster, catalog),
+                new Isolation(node.context().nodeId(), cluster, timer),
+                timer);
     }
 
     private static Assignment ledBy(String leader) {

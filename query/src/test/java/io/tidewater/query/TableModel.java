@@ -281,6 +281,11 @@ final class TableModel {
 
     private record Version(long version, long[] boundary, Floors floors) implements TableVersion {
         @Override
+        public int schemaVersion() {
+            return 1;
+        }
+
+        @Override
         public Stream<DataFile> files(List<ColumnFilter> filters, long[] after, Deadline deadline) {
             return Stream.empty();
         }

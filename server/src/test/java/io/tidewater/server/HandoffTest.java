@@ -212,6 +212,11 @@ class HandoffTest {
         }
 
         @Override
+        public int schemaVersion() {
+            return forBoundary.schemaVersion();
+        }
+
+        @Override
         public Floors floors() {
             return forBoundary.floors();
         }

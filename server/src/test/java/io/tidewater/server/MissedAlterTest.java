@@ -8,13 +8,14 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes through a node that has not yet heard that the table was altered. */
+/** Writes and reads through a node that has not yet heard that the table was altered. */
 class MissedAlterTest implements Interposer {
     private volatile Cluster anyNode;
     private volatile ClusterState lastHeard;
@@ -56,6 +57,66 @@ class MissedAlterTest implements Interposer {
             lastHeard = null;
             write(cluster, "{'n': 5}").ok();
             assertThat(cluster.sql(0, "FROM t").get("rows")).hasToString("[[5]]");
+        }
+    }
+
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void noPathReadsARowUnderAnOlderSchema(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, Map.of("seal.interval", "1h"), this)) {
+            cluster.sql(
+                    0,
+                    "CREATE TABLE t (id INTEGER, i INTEGER, r REAL, d DECIMAL(9,2), e DECIMAL(9,2)) WITH (partitions = 1)");
+            List<List<String>> changes = List.of(
+                    List.of("ALTER COLUMN i TYPE BIGINT", "i", "5000000000"),
+                    List.of("ALTER COLUMN r TYPE DOUBLE", "r", "123456789.125"),
+                    List.of("ALTER COLUMN d TYPE DECIMAL(18,2)", "d", "1234567890123.45"),
+                    List.of("ALTER COLUMN e TYPE DECIMAL(30,2)", "e", "184467440737095523.16"),
+                    List.of("ADD COLUMN added BIGINT", "added", "77"));
+            for (int id = 0; id < changes.size(); id++) {
+                List<String> change = changes.get(id);
+                String before =
+                        cluster.sql(0, "SELECT count(*) FROM t").get("cut").asText();
+                ClusterState old = anyNode.state();
+                cluster.sql(0, "ALTER TABLE t " + change.get(0));
+                String token = write(cluster, "{'id': %d, '%s': %s}".formatted(id, change.get(1), change.get(2)))
+                        .ok()
+                        .get("token")
+                        .asText();
+                lastHeard = old;
+                String select = "SELECT concat(*COLUMNS('^[^_]')) FROM t WHERE id = " + id;
+                assertReads(cluster, select, id + change.get(2), ways(cluster, before, token, "replicated"));
+                cluster.post(0, "/v1/wait", Map.of("tokens", token, "stage", "durable"))
+                        .ok();
+                assertReads(cluster, select, id + change.get(2), ways(cluster, before, token, "durable"));
+                lastHeard = null;
+            }
+        }
+    }
+
+    private static List<Map<String, Object>> ways(InProcessCluster cluster, String before, String token, String stage) {
+        String watermark = cluster.send(cluster.request(0, "/v1/tables/t/watermarks"))
+                .ok()
+                .at("/stages/%s/token".formatted(stage))
+                .asText();
+        return List.of(
+                Map.of("after", List.of(token)),
+                Map.of("after", List.of(token), "stale_ok", true),
+                Map.of("at", List.of(token)),
+                Map.of("at", List.of(before, token)),
+                Map.of("at", List.of(watermark)),
+                Map.of("since", List.of(before)),
+                Map.of("since", List.of(before), "follow", stage));
+    }
+
+    private static void assertReads(
+            InProcessCluster cluster, String sql, String wanted, List<Map<String, Object>> ways) {
+        for (Map<String, Object> way : ways) {
+            Map<String, Object> body = new HashMap<>(way);
+            body.put("sql", sql);
+            assertThat(cluster.post(0, "/v1/sql", body).ok().at("/rows/0/0").asText())
+                    .as("with %s", way.keySet())
+                    .isEqualTo(wanted);
         }
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.columns.filter;
 
-import io.tidewater.spi.log.Steps;
 import io.tidewater.columns.rollup.Groups;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Columns;
@@ -13,6 +12,7 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.Steps;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class RowFilter {
     private boolean manyGroups;
 
     private int[] selected = new int[0];
-private int loadedFieldId;
+    private int loadedFieldId;
     private @Nullable Removal removal;
     private @Nullable Contest contest;
 
@@ -295,7 +295,7 @@ private int loadedFieldId;
         Columns<E> source = Columns.of(
                 (fieldId, into) -> {
                     rows.load(fieldId, into);
-loadedFieldId = fieldId;
+                    loadedFieldId = fieldId;
                     requireFit(into, rows, only);
                 },
                 values);
@@ -317,7 +317,8 @@ loadedFieldId = fieldId;
     }
 
     /** A merged page may also hold rows that are later than the cut, and wider than its types. No other row may be. */
-    private <E extends Exception> void requireFit(Values loaded, Columns.Loader<E> rows, @Nullable Positions only) throws E {
+    private <E extends Exception> void requireFit(Values loaded, Columns.Loader<E> rows, @Nullable Positions only)
+            throws E {
         if (only != null && loaded.hasMisfits()) {
             Columns.of(rows, partitions).load(Column.PARTITION);
             Columns.of(rows, positions).load(Column.POSITION);

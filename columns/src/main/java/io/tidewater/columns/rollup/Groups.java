@@ -55,7 +55,8 @@ public final class Groups {
     }
 
     public long bytesPerGroup() {
-        return (long) STATE_BYTES * Math.max(1, levels.size() + rollup.measures().size());
+        return (long) STATE_BYTES
+                * Math.max(1, levels.size() + rollup.measures().size());
     }
 
     public boolean isFull() {

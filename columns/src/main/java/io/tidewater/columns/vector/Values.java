@@ -1,10 +1,7 @@
 package io.tidewater.columns.vector;
 
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.ErrorCode;
-import java.util.function.IntPredicate;
-import java.util.BitSet;
-import java.math.BigInteger;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
@@ -13,8 +10,11 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.log.HotBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * One column with a 64-bit word for each row, so that sorting and filtering need one loop for all types.
@@ -136,7 +136,7 @@ public final class Values {
             Arrays.fill(nulls, 0, size, false);
         }
         type = newType;
-misfits.clear();
+        misfits.clear();
         hasNulls = false;
         size = 0;
         heap.at = 0;
@@ -241,7 +241,9 @@ misfits.clear();
     public void add(Values source, int fromRow, int toRow) {
         int first = grow(toRow - fromRow);
         System.arraycopy(source.words, fromRow, words, first, toRow - fromRow);
-        for (int row = source.misfits.nextSetBit(fromRow); row >= 0 && row < toRow; row = source.misfits.nextSetBit(row + 1)) {
+        for (int row = source.misfits.nextSetBit(fromRow);
+                row >= 0 && row < toRow;
+                row = source.misfits.nextSetBit(row + 1)) {
             misfits.set(first + row - fromRow);
         }
         if (source.hasNulls) {
@@ -325,12 +327,19 @@ misfits.clear();
         BigInteger limit = BigInteger.TEN.pow(type.precision());
         for (int row = first; row < size; row++) {
             long word = words[row];
-            boolean fits = nulls[row] || switch (type.kind()) {
-                case INTEGER -> word == (int) word;
-                case REAL -> Double.compare((float) Double.longBitsToDouble(word), Double.longBitsToDouble(word)) == 0;
-                default -> (isBinary(stored) ? new BigInteger(heap.array, offsetOf(word), 16) : BigInteger.valueOf(word))
-                        .abs().compareTo(limit) < 0;
-            };
+            boolean fits = nulls[row]
+                    || switch (type.kind()) {
+                        case INTEGER -> word == (int) word;
+                        case REAL ->
+                            Double.compare((float) Double.longBitsToDouble(word), Double.longBitsToDouble(word)) == 0;
+                        default ->
+                            (isBinary(stored)
+                                                    ? new BigInteger(heap.array, offsetOf(word), 16)
+                                                    : BigInteger.valueOf(word))
+                                            .abs()
+                                            .compareTo(limit)
+                                    < 0;
+                    };
             if (!fits) {
                 misfits.set(row);
             }

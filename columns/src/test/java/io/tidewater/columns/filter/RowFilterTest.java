@@ -36,14 +36,23 @@ class RowFilterTest {
                 Arguments.of(ColumnType.INTEGER, ColumnType.BIGINT, -7L, 1L << 32),
                 Arguments.of(ColumnType.REAL, ColumnType.DOUBLE, Double.NaN, 123456789.125),
                 Arguments.of(ColumnType.decimal(9, 2), ColumnType.decimal(18, 2), fits, new BigDecimal("10000000.00")),
-                Arguments.of(ColumnType.decimal(9, 2), ColumnType.decimal(30, 2), fits, new BigDecimal("184467440737095523.16")),
-                Arguments.of(ColumnType.decimal(20, 2), ColumnType.decimal(38, 2), fits, new BigDecimal("-1000000000000000000.00")));
+                Arguments.of(
+                        ColumnType.decimal(9, 2),
+                        ColumnType.decimal(30, 2),
+                        fits,
+                        new BigDecimal("184467440737095523.16")),
+                Arguments.of(
+                        ColumnType.decimal(20, 2),
+                        ColumnType.decimal(38, 2),
+                        fits,
+                        new BigDecimal("-1000000000000000000.00")));
     }
 
     @ParameterizedTest
     @MethodSource("widenings")
     void aValueThatDoesNotFitIsNeverCut(ColumnType narrow, ColumnType wide, Object fits, Object misfit) {
-        ColumnBatch stored = new BatchBuilder(List.of(Column.PARTITION, Column.POSITION, new Column(4, "c", wide, true)))
+        ColumnBatch stored = new BatchBuilder(
+                        List.of(Column.PARTITION, Column.POSITION, new Column(4, "c", wide, true)))
                 .addRow(0, 1L, fits)
                 .addRow(0, 2L, misfit)
                 .build();
@@ -52,7 +61,10 @@ class RowFilterTest {
 
         filter.add(2, page, (_, position) -> position == 1);
         filter.flush();
-        assertThat(out).singleElement().extracting(batch -> batch.column(0).valueAt(0)).hasToString(fits.toString());
+        assertThat(out)
+                .singleElement()
+                .extracting(batch -> batch.column(0).valueAt(0))
+                .hasToString(fits.toString());
 
         assertUnavailable(() -> filter.add(2, page, (_, position) -> position <= 2));
         assertUnavailable(() -> filter.add(2, page, null));
@@ -72,14 +84,20 @@ class RowFilterTest {
         filter.flush();
 
         assertThat(out).allMatch(batch -> batch.sizeBytes() < SMALL_BYTES);
-        assertThat(out.stream().flatMapToLong(batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt)).toArray())
-                .isEqualTo(IntStream.range(0, 40_000).mapToLong(row -> row % 20_000).toArray());
+        assertThat(out.stream()
+                        .flatMapToLong(
+                                batch -> IntStream.range(0, batch.rowCount()).mapToLong(batch.column(0)::longAt))
+                        .toArray())
+                .isEqualTo(IntStream.range(0, 40_000)
+                        .mapToLong(row -> row % 20_000)
+                        .toArray());
     }
 
     @Test
     void soDoesTextThatAPageHasOnlyOnce() {
         Column note = new Column(4, "note", ColumnType.TEXT, true);
-        ColumnBatch entry = new BatchBuilder(List.of(note)).addRow("x".repeat(10_000)).build();
+        ColumnBatch entry =
+                new BatchBuilder(List.of(note)).addRow("x".repeat(10_000)).build();
         RowFilter filter = filterOf(List.of(note));
 
         filter.add(

@@ -51,6 +51,11 @@ public final class PinnedVersion implements TableVersion {
     }
 
     @Override
+    public int schemaVersion() {
+        return root().table().schema().version();
+    }
+
+    @Override
     public Floors floors() {
         return root().removed();
     }

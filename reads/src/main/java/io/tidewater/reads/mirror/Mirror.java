@@ -254,10 +254,13 @@ final class Mirror implements Holding {
         }
     }
 
-    /** Null if the retention floors are not known. */
+    /** Null if the retention floors are not known. The read may have come through another node, whose lease says nothing of this one. */
     private @Nullable Token cutNow() {
         Subject subject = topic.subject;
-        Floors floors = sources.readers().catalog().knownFloors(subject.tableId());
+        TablePlacement table = sources.cluster().holdsLease()
+                ? sources.cluster().state().tables().get(subject.tableId())
+                : null;
+        Floors floors = table == null ? null : sources.readers().catalog().knownFloors(table.definition());
         if (floors == null) {
             return null;
         }

@@ -45,7 +45,7 @@ final class PullServer {
     private final LongAdder sharedAnswers;
 
     // Owned by the loop.
-    
+
     private final Bytes entries = new Bytes();
     private final Cache<Division, Extracts> shared = Caches.ofCount(64);
     private final Extracts.Budget sharedBudget;
@@ -170,7 +170,7 @@ final class PullServer {
         long stepBytes = STEP_BYTES * Math.min(subject.shardCount(), MAX_STEPS_FOR_SHARD);
         try (HotRows rows = sources.hotTier().pin(subject.tableId(), wanted, stepBytes)) {
             PositionRanges covered = extract(pull.topic(), rows, pull.since());
-int range = 0;
+            int range = 0;
             for (int index = 0; index < through.length; index++) {
                 boolean isCovered = range < covered.size()
                         && covered.partition(range) == part.partitions()[index]

@@ -1,17 +1,17 @@
 package io.tidewater.reads.rows;
 
-import io.tidewater.core.PositionRanges;
-import io.tidewater.core.Position;
-import io.tidewater.spi.log.HotRows;
-import io.tidewater.spi.log.Steps;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Position;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.Steps;
 import io.tidewater.sql.direct.Frame;
 import io.tidewater.sql.plan.Step;
 import java.util.Arrays;
@@ -64,7 +64,8 @@ public final class Extractor {
             addStep(step.batches(), step.rowCount(), since, out);
             if (out.at >= maxBytes) {
                 HotBatch last = step.batches().getLast();
-                PositionRanges ofLast = PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
+                PositionRanges ofLast =
+                        PositionRanges.of(last.partition(), Position.NONE, last.firstPosition() + last.toRow() - 1);
                 return hot.covered()
                         .onlyPartitions(partition -> partition < last.partition())
                         .plus(hot.covered().intersect(ofLast));

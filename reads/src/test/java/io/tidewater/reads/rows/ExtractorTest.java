@@ -63,7 +63,9 @@ class ExtractorTest {
 
     @Test
     void aHugeRowIsLeftToTheGeneralPath() {
-        ColumnBatch batch = new BatchBuilder(List.of(KEY, NOTE)).addRow(1L, "x".repeat(3 << 20)).build();
+        ColumnBatch batch = new BatchBuilder(List.of(KEY, NOTE))
+                .addRow(1L, "x".repeat(3 << 20))
+                .build();
         Pinned rows = new Pinned(PositionRanges.of(0, 0, 1), batch);
 
         assertThatThrownBy(() -> new Extractor(LAYOUT).addHot(rows, Subject.ALWAYS, new Bytes(), ANSWER_BYTES))

@@ -6,7 +6,6 @@ import io.tidewater.columns.vector.Bytes;
 import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.log.HotBatch;
 import io.tidewater.sql.direct.Frame;
 import java.util.Arrays;
 import java.util.List;

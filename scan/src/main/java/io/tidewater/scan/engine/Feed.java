@@ -22,8 +22,9 @@ final class Feed {
     private final RowSource.Pieces pieces;
     private final BatchBuilder builder;
 
-/** A batch leaves out its null columns, so its own size does not bound this. */
-private final int mostRows;
+    /** A batch leaves out its null columns, so its own size does not bound this. */
+    private final int mostRows;
+
     private @Nullable HotBatch piece;
     private int nextRow;
 
@@ -31,7 +32,9 @@ private final int mostRows;
         this.wanted = wanted;
         this.source = source;
         pieces = source.open().get();
-        mostRows = Math.min(ENOUGH_ROWS, PORTION_BYTES / (Long.BYTES * Math.max(1, wanted.columns().size())));
+        mostRows = Math.min(
+                ENOUGH_ROWS,
+                PORTION_BYTES / (Long.BYTES * Math.max(1, wanted.columns().size())));
         builder = new BatchBuilder(Results.carriersOf(
                 wanted.columns().stream().map(source.columns()::get).toList()));
     }

@@ -135,6 +135,11 @@ final class FakeNode implements HotTier, Catalog, AutoCloseable {
             }
 
             @Override
+            public int schemaVersion() {
+                return 1;
+            }
+
+            @Override
             public Floors floors() {
                 return version.floors();
             }

@@ -3,6 +3,7 @@ package io.tidewater.spi.lake;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
 import io.tidewater.core.PositionRanges;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -33,12 +34,19 @@ public interface Catalog {
     /** By partition, the boundary of the newest version that this node knows, or null if it knows none. It never falls. */
     long @Nullable [] knownBoundary(long tableId);
 
-    /** The retention floors of the newest version that this node knows, or null if it knows none yet. */
-    default @Nullable Floors knownFloors(long tableId) {
-        CompletableFuture<Floors> floors = pin(tableId, Deadline.afterMillis(1_000))
+    /**
+     * The retention floors for a new cut, or null if they cannot be told without waiting.
+     *
+     * @param table as this node knows it, under a lease that it has held since the read arrived
+     */
+    default @Nullable Floors knownFloors(TableDefinition table) {
+        if (table.floorIsDue()) {
+            return null;
+        }
+        CompletableFuture<@Nullable Floors> floors = pin(table.id(), Deadline.afterMillis(1_000))
                 .thenApply(version -> {
                     try (version) {
-                        return version.floors();
+                        return version.floorsUnder(table);
                     }
                 });
         return floors.state() == Future.State.SUCCESS ? floors.resultNow() : null;

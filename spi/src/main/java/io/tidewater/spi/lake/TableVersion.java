@@ -2,6 +2,7 @@ package io.tidewater.spi.lake;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,16 @@ public interface TableVersion extends AutoCloseable {
     /** By partition, the position up to which the files hold every row, and beyond which they hold none. */
     long[] boundary();
 
-    /** What retention has removed. The files may still hold some of it. */
+    /** No row up to the boundary has a later schema. An {@code ALTER} gets here just before any node hears of it. */
+    int schemaVersion();
+
+    /** What retention has removed. The files may still hold some of it, and they hold all else. */
     Floors floors();
+
+    /** Those and any that this definition has put in force since, or null if this version is too old to have them all. */
+    default @Nullable Floors floorsUnder(TableDefinition table) {
+        return floors();
+    }
 
     /**
      * The files that may hold wanted rows, each once. It blocks on the store for manifests that are not cached, and

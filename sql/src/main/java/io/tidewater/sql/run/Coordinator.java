@@ -109,7 +109,7 @@ public final class Coordinator implements SqlService, AutoCloseable {
             TidewaterException failure = toError(e, request.sql());
             query.end(failure);
             // A write's own error says what became of its rows.
-            throw failure.problem().outcome() == null ? query.reasonOr(failure) : failure;
+            throw failure.problem().outcome() == null ? query.reasonOr(failure) : query.blameless(failure);
         }
     }
 

@@ -177,11 +177,14 @@ final class RunningQuery {
     }
 
     /** A statement that named no cut has done nothing to earn CUT_EXPIRED, and would get a newer one if it ran again. */
-    private TidewaterException blameless(TidewaterException reason) {
-        return reason.code() == ErrorCode.CUT_EXPIRED && request.at().isEmpty()
-                ? new TidewaterException(
-                        ErrorCode.UNAVAILABLE, "Retention removed rows while the query ran; run it again", reason)
-                : reason;
+    TidewaterException blameless(TidewaterException reason) {
+        if (reason.code() != ErrorCode.CUT_EXPIRED || !request.at().isEmpty()) {
+            return reason;
+        }
+        return new TidewaterException(
+                reason.problem()
+                        .withCode(ErrorCode.UNAVAILABLE, "Retention removed rows while the query ran; run it again"),
+                reason);
     }
 
     private boolean hasEnded() {

@@ -35,6 +35,12 @@ final class Since {
         }
     }
 
+    /** A cut that is not below the start. One that does not fit the table is refused when it is read. */
+    Cut atLeastStart(Cut cut) {
+        Cut start = cuts.get(cut.tableId());
+        return start == null || start.partitionCount() != cut.partitionCount() ? cut : cut.join(start);
+    }
+
     long @Nullable [] positions(long tableId) {
         Cut cut = cuts.get(tableId);
         return cut == null ? null : cut.positions();

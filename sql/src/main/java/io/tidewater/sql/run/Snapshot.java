@@ -10,7 +10,6 @@ import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.spi.stage.Cuts;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -63,11 +62,7 @@ final class Snapshot {
         Cut end = query.await(
                 readers.cuts().get().watermarkBeyond(tableId, level.label(), start, wait, query.deadline()));
         // The start may be a replicated cut, which the durable watermark has yet to reach.
-        long[] positions = end.positions().clone();
-        if (start != null && start.length == positions.length) {
-            Arrays.setAll(positions, partition -> Math.max(positions[partition], start[partition]));
-        }
-        return Token.of(List.of(end.withPositions(positions)));
+        return Token.of(List.of(since.atLeastStart(end)));
     }
 
     /**

@@ -112,7 +112,7 @@ public final class TripReads implements ShortReads {
 
     private @Nullable Errand<?, ?> errandOf(ReadyPlan ready, Pruning pruning, Requests requests) {
         TableDefinition table = ready.table;
-        Floors floors = readers.catalog().knownFloors(table.id());
+        Floors floors = readers.catalog().knownFloors(table);
         Pruning.Result pruned = pruning.filters(ready.read().conditions());
         if (floors == null || !pruned.exact()) {
             return null;

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
+import io.tidewater.core.Outcome;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.QueryRequest;
@@ -16,6 +18,21 @@ class RunningQueryTest {
     void onlyAQueryThatNamedItsCutIsToldThatItHasExpired() {
         assertThat(overtakenByRetention(List.of(Token.of(1, 0, 1)))).isEqualTo(ErrorCode.CUT_EXPIRED);
         assertThat(overtakenByRetention(List.of())).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void anInsertThatRetentionOvertakesKeepsItsOutcome() {
+        QueryRequest request = new QueryRequest(
+                "INSERT INTO u FROM t", List.of(), List.of(), List.of(), false, Level.REPLICATED, 1_000);
+        Problem expired =
+                Problem.of(ErrorCode.CUT_EXPIRED, "Retention has removed rows").withOutcome(Outcome.NOT_WRITTEN);
+
+        Problem told = new RunningQuery("id", request, null, Instant.EPOCH)
+                .blameless(expired.toException())
+                .problem();
+
+        assertThat(told.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(told.outcome()).isEqualTo(Outcome.NOT_WRITTEN);
     }
 
     private static ErrorCode overtakenByRetention(List<Token> at) {
