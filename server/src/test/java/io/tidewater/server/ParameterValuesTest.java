@@ -47,6 +47,18 @@ class ParameterValuesTest {
                 "ts BETWEEN $1 AND $1",
                 "ts IN ($1, TIMESTAMP '2020-01-01')",
                 "ts = coalesce($1, ts)",
+                "ts = coalesce($1, '2020-01-01')",
+                "ts = coalesce($1, $1)::TIMESTAMP",
+                "ts = nullif($1, '')::TIMESTAMP",
+                "ts = trim($1)::TIMESTAMP",
+                "ts = CASE WHEN wh > 0 THEN $1 ELSE '2020-01-01' END",
+                "ts = greatest($1, '2026-03-01 11:00')::TIMESTAMP",
+                "ts = least($1, '2026-03-01 13:00')",
+                "list_contains([$1, $1]::TIMESTAMP[], ts)",
+                "ts IN (SELECT unnest([$1, $1]))",
+                "ts IN (SELECT x FROM (VALUES ($1), ($1)) v(x))",
+                "date_diff('minute', ts, $1) = 0",
+                "note = coalesce($1, 'x') AND note LIKE $1 AND contains(note, $1) AND list_contains([$1, $1], note)",
                 "ts = $1::TIMESTAMP - INTERVAL 0 HOUR",
                 "ts = (SELECT max(ts) FROM t WHERE ts <= $1 AND ts >= $1)"
             })
@@ -57,6 +69,56 @@ class ParameterValuesTest {
                         .ok()
                         .get("rows"))
                 .hasToString("[[1]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2026-03-01 9:00:00-03:00", "2026/3/1 14:00+0200", " 2026-02-28 24:00:00.-12"})
+    void anOffsetHoldsInEverySpellingOfATime(String noon) {
+        assertThat(rows("SELECT count(*) FROM t WHERE ts = $1", noon)).isEqualTo("[[1]]");
+    }
+
+    @Test
+    void arraysOfTimesAreInsertedByTheirColumnsTypes() {
+        rows("CREATE TABLE w (ts TIMESTAMP, cast_ts TIMESTAMP, note TEXT)");
+        String sql = "INSERT INTO w SELECT unnest($1), unnest($1::TIMESTAMP[]), unnest($1)";
+        cluster.post(1, "/v1/sql", Map.of("sql", sql, "params", List.of(List.of(NOON_UTC, NOON_UTC))))
+                .ok();
+        rows("INSERT INTO w VALUES (nullif($1, ''), greatest($1, $2), coalesce($1, $2))", NOON_UTC, NOON_UTC);
+        assertThat(rows("SELECT *, count(*) FROM w GROUP BY ALL"))
+                .isEqualTo("[[2026-03-01T12:00, 2026-03-01T12:00, %s, 3]]".formatted(NOON_UTC));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "wh * $1 = 140",
+                "wh + $1 > 500",
+                "(SELECT sum(wh) * $1 FROM t) = 140",
+                "wh - 500 < $1 AND wh - 500 <> coalesce($1, '1') AND wh - 500 <> nullif($1, '')",
+                "wh - 500 NOT IN (SELECT unnest([$1, $1]))",
+                "NOT list_contains([wh - 500], $1)",
+                "(SELECT wh * $1 FROM t GROUP BY wh * $1) = 140",
+                "length(concat($1, '')) = length($1) AND NOT contains(note, $1) AND note <> coalesce($1, note)"
+            })
+    void aFractionHoldsWhereverItStands(String condition) {
+        for (String fraction : List.of("0.28", "28e-2", "0.028e1", " .28")) {
+            assertThat(rows("SELECT count(*) FROM t WHERE " + condition, fraction))
+                    .as(fraction)
+                    .isEqualTo("[[1]]");
+        }
+    }
+
+    @Test
+    void aParametersTypeDoesNotDependOnEarlierCalls() {
+        // Each node gets both.
+        for (Object upper : List.of(1e300, 1000)) {
+            for (int node = 0; node < 3; node++) {
+                Map<String, Object> request = Map.of(
+                        "sql", "SELECT count(*) FROM t WHERE wh BETWEEN $1 AND $2", "params", List.of("500.4", upper));
+                assertThat(cluster.post(node, "/v1/sql", request).ok().get("rows"))
+                        .hasToString("[[0]]");
+            }
+        }
     }
 
     @Test
@@ -90,9 +152,12 @@ class ParameterValuesTest {
                 "days WHERE day IN ($1, DATE '2020-01-01')", "[[0]]",
                 "days WHERE day BETWEEN $1 AND '2030-01-01'", "[[0]]",
                 "days WHERE day = $1::DATE", "[[1]]",
+                "days WHERE day >= coalesce($1, day)", "[[0]]",
+                "days WHERE day = coalesce($1, day)::DATE", "[[1]]",
+                "days WHERE $1 <= ANY (SELECT day FROM days)", "[[0]]",
                 "t WHERE ts::DATE >= $1", "[[0]]");
 
-        for (Object noon : List.of(LocalDateTime.of(2026, 3, 1, 12, 0), NOON_UTC)) {
+        for (Object noon : List.of(LocalDateTime.of(2026, 3, 1, 12, 0), NOON_UTC, "2026-03-01 9:00")) {
             counts.forEach((rest, count) -> assertThat(rows("SELECT count(*) FROM " + rest, noon))
                     .as(rest)
                     .isEqualTo(count));

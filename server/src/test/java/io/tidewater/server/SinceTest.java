@@ -75,6 +75,11 @@ class SinceTest {
                 .hasMessageContaining("beyond");
         assertThatThrownBy(() -> rows(Query.of("FROM tariff").since(second))).hasMessageContaining("does not read");
         assertThat(rows(Query.of("SELECT 1").since(second))).isEqualTo("[[1]]");
+        client.query("CREATE VIEW page AS FROM r LIMIT 10");
+        for (String sql : List.of("FROM page", "FROM (FROM r OFFSET 1)", "WITH p AS (FROM r LIMIT 1) FROM p")) {
+            assertThatThrownBy(() -> rows(Query.of(sql).follow(Level.REPLICATED)))
+                    .hasMessageContaining("takes no LIMIT");
+        }
         assertThatThrownBy(() -> rows(Query.of("FROM r LIMIT 10").follow(Level.REPLICATED)))
                 .hasMessageContaining("no LIMIT");
         Token ofBoth = client.query("SELECT count(*) FROM r, tariff").cut();

@@ -4,6 +4,20 @@ package io.tidewater.core.schema;
 public final class Identifiers {
     private Identifiers() {}
 
+    /** The form in which DuckDB compares a name. It ignores the case of ASCII letters alone. */
+    public static String fold(String name) {
+        char[] folded = name.toCharArray();
+        for (int at = 0; at < folded.length; at++) {
+            folded[at] = folded[at] < 0x80 ? Character.toLowerCase(folded[at]) : folded[at];
+        }
+        return new String(folded);
+    }
+
+    /** Whether DuckDB takes the two for one name. */
+    public static boolean same(String left, String right) {
+        return left.equalsIgnoreCase(right) && fold(left).equals(fold(right));
+    }
+
     /** A name as SQL text that can only be read as that name. */
     public static String quote(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';

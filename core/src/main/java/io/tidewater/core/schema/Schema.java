@@ -10,11 +10,11 @@ import java.util.Optional;
  * @param lastFieldId the highest field ID ever given out, dropped columns included
  */
 public record Schema(int version, List<Column> columns, int lastFieldId) {
-    /** Names are compared without regard to case, as in SQL. */
+    /** Names are compared without regard to case, as in SQL. The column that a SELECT would read comes first. */
     public Optional<Column> find(String name) {
         return columns.stream()
                 .filter(column -> column.name().equalsIgnoreCase(name))
-                .findFirst();
+                .reduce((first, later) -> Identifiers.same(later.name(), name) ? later : first);
     }
 
     public Optional<Column> find(int fieldId) {

@@ -17,14 +17,20 @@ import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Each type's values as text, the same in JSON and CSV and in both directions. */
 public final class TextValues {
-    private static final Pattern WITH_OFFSET = Pattern.compile("([\\d-]{10}[T ][\\d:.]+) ?([+-][\\d:]{1,8}) *");
+    /** As loosely as DuckDB reads a time. */
+    private static final Pattern WITH_OFFSET = Pattern.compile(
+            "\\s*+(\\d{4,6})[-/ ](\\d\\d?)[-/ ](\\d\\d?)(?:T|\\s++)"
+                    + "(\\d\\d?):(\\d\\d?)(?::(\\d\\d?)(?:\\.(\\d{0,9})\\d*+)?)? ?([+-])(\\d\\d)(?::?(\\d\\d))?(?::?(\\d\\d))?\\s*+");
+
     private static final int MAX_NUMBER_LENGTH = 1_000;
     private static final int MAX_QUOTED_LENGTH = 60;
 
@@ -81,25 +87,28 @@ public final class TextValues {
 
     /** A parameter's value, marked if it is the text of a time with an offset that SQL would drop. */
     public static @Nullable Object asParameter(@Nullable Object value) {
-        if (!(value instanceof String text)
-                || text.length() < 18
-                || text.charAt(4) != '-'
-                || text.endsWith("Z")
-                || !hasSignAfterDate(text)) {
+        if (!(value instanceof String text) || text.endsWith("Z") || !hasSignAfterDate(text)) {
             return value;
         }
         Matcher parts = WITH_OFFSET.matcher(text);
+        if (!parts.matches()) {
+            return text;
+        }
+        IntUnaryOperator part = group -> parts.start(group) < 0 ? 0 : Integer.parseInt(parts.group(group));
+        long offsetSeconds = part.applyAsInt(9) * 3_600L + part.applyAsInt(10) * 60L + part.applyAsInt(11);
+        int nanos = Integer.parseInt((Objects.toString(parts.group(7), "") + "000000000").substring(0, 9));
         try {
-            if (!parts.matches() || ZoneOffset.of(parts.group(2)).equals(ZoneOffset.UTC)) {
-                return text;
-            }
-            long micros = IsoTime.parseTimestamp(text.toCharArray(), 0, parts.end(1));
-            Instant local = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
-            return new TimeText(
-                    text,
-                    local.minusSeconds(ZoneOffset.of(parts.group(2)).getTotalSeconds())
-                            .toString());
-        } catch (IllegalArgumentException | DateTimeException _) {
+            // The hour 24 is the end of its day.
+            int hour = part.applyAsInt(4);
+            LocalDateTime local = LocalDate.of(part.applyAsInt(1), part.applyAsInt(2), part.applyAsInt(3))
+                    .atTime(hour == 24 ? 0 : hour, part.applyAsInt(5), part.applyAsInt(6), nanos)
+                    .plusDays(hour / 24);
+            Instant time = local.toInstant(ZoneOffset.UTC)
+                    .minusSeconds(parts.group(8).equals("-") ? -offsetSeconds : offsetSeconds);
+            return offsetSeconds == 0
+                    ? text
+                    : new TimeText(text, time.truncatedTo(ChronoUnit.MICROS).toString());
+        } catch (DateTimeException _) {
             return text;
         }
     }

@@ -55,7 +55,7 @@ final class Aggregation {
                 .mapToObj(aliases::item)
                 .toList();
         Select.GroupBy written = groupKeys(block, select, aliases, items);
-        Expr having = Exprs.mapNullable(select.having(), aliases::afterGrouping);
+        Expr having = Exprs.mapNullable(select.having(), aliases::having);
         Expr qualify = Exprs.mapNullable(select.qualify(), aliases::afterGrouping);
         List<Order> orderBy = Order.map(block.orderBy(), key -> sortKey(key, aliases));
 

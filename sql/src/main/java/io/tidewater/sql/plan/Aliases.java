@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Function;
 
 /**
  * Spells out one block's expressions in terms of its tables' columns, without select aliases and ordinals. Each clause
@@ -42,7 +44,13 @@ final class Aliases {
                 : columnsFirst(key).orElseThrow(NotPushable::new);
     }
 
-    /** For HAVING and QUALIFY. */
+    /** Here alone an alias comes before the whole row of a table of that name. */
+    Expr having(Expr expr) {
+        requireUnambiguous(expr);
+        return Scope.substitute(expr, this::meaning).orElseThrow(NotPushable::new);
+    }
+
+    /** For QUALIFY and ORDER BY. */
     Expr afterGrouping(Expr expr) {
         requireUnambiguous(expr);
         return columnsFirst(expr).orElseThrow(NotPushable::new);
@@ -51,9 +59,14 @@ final class Aliases {
     /** The select item that a key of ORDER BY or DISTINCT ON names by its number or its bare alias. */
     OptionalInt namedItem(Expr key) {
         if (key instanceof Expr.Name(List<String> path) && path.size() == 1) {
-            List<Integer> matches = itemsNamed(path.getFirst());
-            NotPushable.unless(matches.size() <= 1);
-            return matches.isEmpty() ? OptionalInt.empty() : OptionalInt.of(matches.getFirst());
+            List<Integer> matches = itemsNamed(path.getFirst(), Item::name);
+            if (matches.size() == 1
+                    && itemsNamed(path.getFirst(), Item::columnName).size() == 1) {
+                return OptionalInt.of(matches.getFirst());
+            }
+            // DuckDB names an item without an alias after its text, which may well have a parenthesis.
+            NotPushable.unless(matches.isEmpty() && !path.getFirst().contains("("));
+            return OptionalInt.empty();
         }
         OptionalInt ordinal = Exprs.ordinal(key, written.size());
         // Any other key without a column may be an ordinal in disguise, or is of no use.
@@ -72,7 +85,7 @@ final class Aliases {
     private void requireUnambiguous(Expr expr) {
         if (expr instanceof Expr.Name name && name.path().size() == 1) {
             Optional<Expr.Name> column = scope.resolve(name);
-            for (int index : itemsNamed(name.path().getFirst())) {
+            for (int index : itemsNamed(name.path().getFirst(), Item::columnName)) {
                 NotPushable.unless(column.isEmpty() || column.get().equals(item(index)));
             }
         } else if (!Functions.is(expr, Functions.Kind.AGGREGATE)) {
@@ -82,20 +95,24 @@ final class Aliases {
 
     private Optional<Expr> columnsFirst(Expr expr) {
         return Scope.substitute(
-                expr, name -> scope.resolve(name).map(Expr.class::cast).or(() -> alias(name)));
+                expr, name -> scope.hasRelation(name) && !scope.hasColumn(name) ? Optional.empty() : meaning(name));
+    }
+
+    private Optional<Expr> meaning(Expr.Name name) {
+        return scope.hasColumn(name) ? scope.resolve(name).map(Expr.class::cast) : alias(name);
     }
 
     private Optional<Expr> alias(Expr.Name name) {
-        List<Integer> matches = name.path().size() == 1 ? itemsNamed(name.path().getFirst()) : List.of();
+        List<Integer> matches = name.path().size() == 1 ? itemsNamed(name.path().getFirst(), Item::name) : List.of();
         return matches.size() == 1 && matches.getFirst() < values.size()
                 ? values.get(matches.getFirst())
                 : Optional.empty();
     }
 
-    private List<Integer> itemsNamed(String name) {
+    private List<Integer> itemsNamed(String name, Function<Item, String> nameOf) {
         List<Integer> matches = new ArrayList<>();
         for (int index = 0; index < written.size(); index++) {
-            if (written.get(index).name().equalsIgnoreCase(name)) {
+            if (Identifiers.same(nameOf.apply(written.get(index)), name)) {
                 matches.add(index);
             }
         }

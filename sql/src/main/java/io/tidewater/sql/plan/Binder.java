@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks DuckDB for a query's names and types, against empty stand-ins for its inputs. It serves one planning. */
@@ -44,8 +45,13 @@ final class Binder {
 
     /** Empty if the query does not bind on its own, as when it names a column or a CTE of an enclosing one. */
     Optional<List<ResultColumn>> columnsAlone(Query query) {
+        return unlessInvalid(() -> describe(query).columns());
+    }
+
+    /** Empty if DuckDB finds fault with the SQL. */
+    static <T> Optional<T> unlessInvalid(Supplier<T> binding) {
         try {
-            return Optional.of(describe(query).columns());
+            return Optional.of(binding.get());
         } catch (TidewaterException e) {
             if (e.code() != ErrorCode.INVALID_SQL) {
                 throw e;

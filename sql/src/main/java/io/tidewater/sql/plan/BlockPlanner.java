@@ -75,6 +75,7 @@ final class BlockPlanner {
     }
 
     private Query pushAggregation() {
+        requirePlainLaterClauses();
         if (select.from() instanceof Relation.Table table && indexed(table) != null) {
             return pushRollupIntoSearch(table);
         }
@@ -116,6 +117,26 @@ final class BlockPlanner {
                 null);
         return aggregation.finish(
                 add(new Read.Scan(input(driver), source.definition(), scanned(driver, source), conditions, fragment)));
+    }
+
+    /**
+     * In QUALIFY a column of an enclosing block comes before an alias. And GROUP BY ALL also groups by the columns that HAVING has
+     * outside its aggregates.
+     */
+    private void requirePlainLaterClauses() {
+        Expr qualify = select.qualify();
+        NotPushable.unless(qualify == null || scope.resolveAll(qualify).isPresent());
+        Expr having = select.having();
+        if (having != null && select.groupBy().all()) {
+            List<Expr> items = select.items().stream()
+                    .flatMap(item -> scope.resolveAll(item.value()).stream())
+                    .toList();
+            NotPushable.unless(
+                    having.rewrite(node -> Functions.is(node, Functions.Kind.AGGREGATE) ? Expr.Literal.NULL : node)
+                            .nodes(Expr.Name.class)
+                            .flatMap(name -> scope.resolve(name).stream())
+                            .allMatch(items::contains));
+        }
     }
 
     /** The nodes that find the hits also sum them up, if they can do so without DuckDB. */

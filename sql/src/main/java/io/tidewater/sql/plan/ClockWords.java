@@ -1,41 +1,107 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
-import java.util.Locale;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A bare {@code localtime} or {@code current_date} reads the clock, so it is refused where a column has that name too. */
 record ClockWords(Set<String> used) {
-    static ClockWords in(Query written) {
-        ClockWords words = new ClockWords(written.allNodes()
-                .map(ClockWords::wordOf)
-                .filter(Confinement::isClockWord)
-                .collect(Collectors.toSet()));
-        if (!words.used.isEmpty()) {
-            words.refuse(written.blocks().flatMap(ClockWords::namesGiven));
-        }
-        return words;
+    /** The plain views are those that the statement reads. */
+    static ClockWords in(Query written, List<Query> views) {
+        Set<String> used = new HashSet<>(wordsIn(written));
+        new ClockWords(used).refuse(written);
+        views.forEach(view -> used.addAll(wordsIn(view)));
+        return new ClockWords(used);
     }
 
     void refuse(Stream<String> columnNames) {
         columnNames
-                .filter(name -> used.contains(name.toLowerCase(Locale.ROOT)))
+                .filter(name -> used.contains(Identifiers.fold(name)))
                 .findFirst()
                 .ifPresent(name -> {
-                    throw SqlErrors.invalid(
-                            "\"%1$s\" could mean the column or the clock; rename the column, or write it as table.\"%1$s\"",
-                            name);
+                    throw clash(name);
                 });
     }
 
-    private static Stream<String> namesGiven(Query block) {
+    /** Some names are made only as the statement is bound, so DuckDB is asked for those. It has bound to these columns. */
+    void refuseMade(Query query, List<ResultColumn> columns, Binder binder) {
+        if (used.isEmpty() || query.blocks().noneMatch(ClockWords::makesNames)) {
+            return;
+        }
+        for (String word : used) {
+            if (binder.columnsAlone(query.rewrite(block -> withRival(block, word)))
+                    .isEmpty()) {
+                throw clash(word);
+            }
+        }
+        if (query.body() instanceof Select select
+                && query.orderBy().stream().anyMatch(key -> key.value().contains(Expr.Parameter.NOW::equals))) {
+            List<String> spelled = select.items().stream().map(Item::columnName).toList();
+            refuse(columns.stream().map(ResultColumn::name).filter(name -> !spelled.contains(name)));
+        }
+    }
+
+    private void refuse(Query written) {
+        if (!used.isEmpty()) {
+            refuse(written.blocks().flatMap(ClockWords::namesGiven));
+        }
+    }
+
+    private static Set<String> wordsIn(Query written) {
+        return written.allNodes()
+                .map(ClockWords::wordOf)
+                .filter(Confinement::isClockWord)
+                .collect(Collectors.toSet());
+    }
+
+    private static TidewaterException clash(String name) {
+        return SqlErrors.invalid(
+                "\"%1$s\" could mean the column or the clock; rename the column, or write it as table.\"%1$s\"", name);
+    }
+
+    private static boolean makesNames(Query block) {
+        return block.body() instanceof Select select
+                && (select.from()
+                                .nodes()
+                                .anyMatch(from ->
+                                        from instanceof Relation.Pivot || from instanceof Relation.TableFunction)
+                        || select.items().stream()
+                                .flatMap(item -> item.value().nodes())
+                                .anyMatch(node -> Functions.is(node, Functions.Kind.EXPANDING)
+                                        || (node instanceof Expr.Star && !node.equals(Expr.Star.ALL))));
+    }
+
+    /** A block that reads the clock gets a join that adds no column, and is ambiguous if its FROM has a column of that name. */
+    private static Query withRival(Query block, String word) {
+        if (!(block.body() instanceof Select select)
+                || select.from() instanceof Relation.None
+                || block.withCtes(List.of()).allNodes().noneMatch(Expr.Parameter.NOW::equals)) {
+            return block;
+        }
+        Query rival = Query.of(Select.of(List.of(new Item(Expr.Literal.NULL, word)), new Relation.None(), null));
+        return block.withBody(select.withFrom(new Relation.Join(
+                select.from(),
+                new Relation.Derived(rival, Relation.Alias.of("clock_word")),
+                Relation.Join.Type.SEMI,
+                Relation.Join.Match.REGULAR,
+                Operator.IS_NULL.of(Expr.Name.of(word)),
+                List.of())));
+    }
+
+    /** The names that a block gives to columns in so many words. */
+    static Stream<String> namesGiven(Query block) {
         Stream<String> ofCtes = block.ctes().stream().flatMap(cte -> cte.columns().stream());
         if (!(block.body() instanceof Select select)) {
             return ofCtes;
@@ -65,13 +131,14 @@ record ClockWords(Set<String> used) {
                                 .map(entry -> entry.name().isEmpty() && entry.value() instanceof Expr.Literal literal
                                         ? literal.text()
                                         : entry.name()));
-            case Relation.Join _, Relation.None _ -> Stream.empty();
+            case Relation.Join join -> join.using().stream();
+            case Relation.None _ -> Stream.empty();
         };
     }
 
     private static String wordOf(Expr expr) {
         return expr instanceof Expr.Name name && name.path().size() == 1
-                ? name.path().getFirst().toLowerCase(Locale.ROOT)
+                ? Identifiers.fold(name.path().getFirst())
                 : "";
     }
 }

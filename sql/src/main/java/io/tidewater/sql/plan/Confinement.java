@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Expr.Call;
 import io.tidewater.sql.tree.Expr.Cast;
@@ -46,7 +47,7 @@ public final class Confinement {
 
     /** Whether a bare word of this name reads the clock, so that no column may have it. */
     public static boolean isClockWord(String name) {
-        return CLOCK_WORDS.containsKey(name.toLowerCase(Locale.ROOT));
+        return CLOCK_WORDS.containsKey(Identifiers.fold(name));
     }
 
     static Query apply(Query query) {
@@ -81,7 +82,7 @@ public final class Confinement {
     private static Expr confine(Expr expr) {
         return switch (expr) {
             case Expr.Name(List<String> path)
-            when path.size() == 1 -> CLOCK_WORDS.getOrDefault(path.getFirst().toLowerCase(Locale.ROOT), expr);
+            when path.size() == 1 -> CLOCK_WORDS.getOrDefault(Identifiers.fold(path.getFirst()), expr);
             case Expr.Window window -> {
                 checkFunction(window.call());
                 yield window;

@@ -1,72 +1,317 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
+import io.tidewater.sql.tree.Exprs;
+import io.tidewater.sql.tree.Item;
+import io.tidewater.sql.tree.Operator;
+import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import io.tidewater.sql.tree.SqlErrors;
+import io.tidewater.sql.tree.SqlPrinter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Gives a block's tables {@code _partition} and {@code _position} if it names them, and keeps them out of its stars. */
+/**
+ * Gives a block's tables {@code _partition} and {@code _position} if it names them. To DuckDB they are then columns like any other,
+ * so whatever takes columns without naming them is rewritten to leave them out, or else is refused.
+ */
 final class HiddenColumns {
-    private HiddenColumns() {}
+    private static final List<Column> HIDDEN = List.of(Column.PARTITION, Column.POSITION);
+    private static final Expr.Name LAMBDA_COLUMN = Expr.Name.of("column_name");
+
+    /** A table of the block, with the names of its own columns and of those that it gains. */
+    private record Exposed(String alias, List<String> own, List<String> gained) {}
+
+    private final Map<String, Source> sources;
+    private final Binder binder;
+    private final List<Exposed> exposed = new ArrayList<>();
+    private final Set<String> otherNames = new HashSet<>();
+    /** Whether an alias has the groups of a regular expression, which must then stay one. */
+    private boolean usesGroups;
+
+    private HiddenColumns(Map<String, Source> sources, Binder binder) {
+        this.binder = binder;
+        this.sources = sources;
+    }
 
     /** Replaces the block's entries in {@code sources}. */
-    static Query expose(Query block, Map<String, Source> sources) {
-        if (!(block.body() instanceof Select select)) {
-            return block;
-        }
-        List<Relation.Table> tables = select.from()
-                .nodes(Relation.Table.class)
-                .filter(table -> sources.get(table.name()) instanceof Source.Table)
-                .toList();
-        if (tables.isEmpty()) {
+    static Query expose(Query block, Map<String, Source> sources, Binder binder) {
+        if (!(block.body() instanceof Select select)
+                || select.from()
+                        .nodes(Relation.Table.class)
+                        .noneMatch(table -> sources.get(table.name()) instanceof Source.Table)) {
             return block;
         }
         Mentions mentions = new Mentions(block, select);
-        List<Column> hidden = Stream.of(Column.PARTITION, Column.POSITION)
-                .filter(column -> mentions.spells(column.name()))
-                .toList();
-        if (hidden.isEmpty()) {
+        return HIDDEN.stream().anyMatch(column -> mentions.spells(column.name()))
+                ? new HiddenColumns(sources, binder).expose(block, select)
+                : block;
+    }
+
+    private Query expose(Query block, Select select) {
+        List<Expr.Name> names = namesFor(block.withCtes(List.of())).toList();
+        for (Relation.Table table : select.from().nodes(Relation.Table.class).toList()) {
+            if (sources.get(table.name()) instanceof Source.Table source) {
+                Relation.Pivot pivot = select.from()
+                        .nodes(Relation.Pivot.class)
+                        .filter(above -> above.nodes().anyMatch(table::equals))
+                        .findFirst()
+                        .orElse(null);
+                List<Column> gained = HIDDEN.stream()
+                        .filter(column -> names.stream().anyMatch(name -> mayMean(name, table, pivot, column)))
+                        .toList();
+                if (!gained.isEmpty()) {
+                    requireHideable(block, select, pivot, gained);
+                    gain(
+                            table,
+                            source,
+                            gained,
+                            pivot == null && Scope.visible(select.from()).contains(table));
+                }
+            }
+        }
+        if (exposed.isEmpty()) {
             return block;
         }
+        requireUnshifted(select);
+        findOtherNames(block);
+        usesGroups = select.items().stream()
+                .anyMatch(item -> item.name().contains("\\") && item.value().contains(Expr.Star.class::isInstance));
+        if (usesGroups) {
+            requireUnmatched(block);
+        }
+        return hide(block, exposed, true);
+    }
+
+    /** The hidden names that may reach this block's FROM. A subquery's own table takes a bare one for itself. */
+    private Stream<Expr.Name> namesFor(Query block) {
+        List<Expr.Name> names = new ArrayList<>();
+        block.expressions().forEach(expr -> expr.nodes(Expr.Name.class).forEach(names::add));
+        if (block.body() instanceof Select select) {
+            select.from().nodes().forEach(relation -> {
+                List<String> words = switch (relation) {
+                    case Relation.Join join -> join.using();
+                    case Relation.Pivot pivot -> pivot.groups();
+                    default -> List.of();
+                };
+                words.forEach(word -> names.add(Expr.Name.of(word)));
+            });
+        }
+        block.mapQueries(inner -> {
+            namesFor(inner).filter(name -> !takes(inner, name)).forEach(names::add);
+            return inner;
+        });
+        return names.stream().filter(name -> HIDDEN.stream().anyMatch(column -> isNamed(name, column.name())));
+    }
+
+    private boolean takes(Query block, Expr.Name name) {
+        return block.body() instanceof Select select
+                && select.from()
+                        .nodes(Relation.Table.class)
+                        .anyMatch(table -> sources.get(table.name()) instanceof Source.Table && isOf(name, table));
+    }
+
+    private static boolean mayMean(
+            Expr.Name name, Relation.Table table, Relation.@Nullable Pivot pivot, Column column) {
+        return isNamed(name, column.name()) && (isOf(name, table) || (pivot != null && isOf(name, pivot)));
+    }
+
+    private static boolean isNamed(Expr.Name name, String column) {
+        return Identifiers.same(name.path().getLast(), column);
+    }
+
+    private static boolean isOf(Expr.Name name, Relation relation) {
+        List<String> path = name.path();
+        return path.size() == 1 || Identifiers.same(path.get(path.size() - 2), relation.aliasName());
+    }
+
+    private static void requireHideable(
+            Query block, Select select, Relation.@Nullable Pivot pivot, List<Column> gained) {
         if (select.from().nodes(Relation.Join.class).anyMatch(join -> join.match() == Relation.Join.Match.NATURAL)) {
             throw SqlErrors.invalid("A NATURAL JOIN cannot be combined with _partition or _position; write USING");
         }
-        for (Relation.Table table : tables) {
-            if (sources.get(table.name()) instanceof Source.Table source) {
-                sources.put(
-                        table.name(),
-                        new Source.Table(
-                                source.definition(),
-                                Stream.concat(source.fields().stream(), hidden.stream())
-                                        .toList()));
-            }
+        if (pivot == null) {
+            return;
         }
-        List<Relation.Table> starred =
-                tables.stream().filter(Scope.visible(select.from())::contains).toList();
-        return block.withBody(select.mapExpressions(expr ->
-                expr.rewrite(node -> node instanceof Expr.Star star ? exclude(star, starred, hidden) : node)));
+        // A PIVOT groups by the columns that it does not name, and an UNPIVOT passes them on.
+        Query alone = Query.of(Select.of(List.of(), pivot, null));
+        Mentions inPivot = new Mentions(alone, (Select) alone.body());
+        boolean isUsedUp = gained.stream().allMatch(column -> inPivot.spells(column.name()))
+                || !pivot.groups().isEmpty();
+        boolean passesUnseen = pivot.aggregates().isEmpty()
+                && block.allNodes()
+                        .noneMatch(node -> node instanceof Expr.Star
+                                || node instanceof Expr.Positional
+                                || node.equals(Expr.Name.of(pivot.aliasName())));
+        if (!isUsedUp && !passesUnseen) {
+            throw refusal("PIVOT or UNPIVOT");
+        }
     }
 
-    private static Expr exclude(Expr.Star star, List<Relation.Table> tables, List<Column> hidden) {
-        if (star.pattern() != null) {
-            return star;
+    /** {@code #n} counts through all of FROM, so it is safe only within the first table's own columns. */
+    private void requireUnshifted(Select select) {
+        Exposed first = exposed.getFirst();
+        int safe = Scope.visible(select.from()).getFirst().aliasName().equals(first.alias())
+                ? first.own().size()
+                : 0;
+        if (Query.of(select).expressions().stream()
+                .flatMap(expr -> expr.nodes(Expr.Positional.class))
+                .anyMatch(place -> place.index() > safe)) {
+            throw refusal("#n");
+        }
+    }
+
+    private void requireUnmatched(Query block) {
+        List<Expr> patterns = block.expressions().stream()
+                .flatMap(expr -> expr.nodes(Expr.Star.class))
+                .flatMap(star -> Stream.ofNullable(star.pattern()))
+                .filter(Expr.Literal.class::isInstance)
+                .toList();
+        Relation hidden = new Relation.Derived(
+                Query.of(Select.of(
+                        exposed.stream()
+                                .flatMap(table -> table.gained().stream())
+                                .distinct()
+                                .map(name -> new Item(Expr.Literal.NULL, name))
+                                .toList(),
+                        new Relation.None(),
+                        null)),
+                Relation.Alias.of("hidden"));
+        for (Expr pattern : patterns) {
+            // A pattern that matches no column does not bind.
+            Item matches = Item.of(new Expr.Star("", List.of(), List.of(), List.of(), true, pattern));
+            if (binder.columnsAlone(Query.of(Select.of(List.of(matches), hidden, null)))
+                    .isPresent()) {
+                throw refusal("a COLUMNS that matches them and has groups in its alias");
+            }
+        }
+    }
+
+    private void gain(Relation.Table table, Source.Table source, List<Column> gained, boolean isVisible) {
+        List<Column> fields =
+                Stream.concat(source.fields().stream(), gained.stream()).toList();
+        sources.put(table.name(), new Source.Table(source.definition(), fields));
+        if (isVisible) {
+            List<String> own = new ArrayList<>(table.alias().columns());
+            source.fields().stream().skip(own.size()).forEach(field -> own.add(field.name()));
+            exposed.add(new Exposed(
+                    table.alias().name(), own, gained.stream().map(Column::name).toList()));
+        }
+    }
+
+    /** A table's name stands for its whole row only if no column, and no parameter of a lambda, has that name. */
+    private void findOtherNames(Query block) {
+        List<String> names = new ArrayList<>();
+        sources.values().forEach(source -> source.columns().forEach(column -> names.add(column.name())));
+        block.blocks().flatMap(ClockWords::namesGiven).forEach(names::add);
+        block.allNodes()
+                .filter(node -> Exprs.isOperation(node, Operator.LAMBDA))
+                .flatMap(lambda -> lambda.children().getFirst().nodes(Expr.Name.class))
+                .forEach(parameter -> names.add(parameter.path().getLast()));
+        names.forEach(name -> otherNames.add(Identifiers.fold(name)));
+    }
+
+    /** @param isOwn false for a subquery, which reaches the tables only by their names */
+    private Query hide(Query block, List<Exposed> tables, boolean isOwn) {
+        UnaryOperator<Expr> change = expr -> expr.rewrite(node -> switch (node) {
+            case Expr.Star star when isOwn || !star.relation().isEmpty() -> exclude(star, tables);
+            case Expr.Name name -> wholeRow(name, tables);
+            default -> node;
+        });
+        Query.Body body = block.body() instanceof Select select
+                ? select.withItems(select.items().stream()
+                                .map(item -> keepName(item, tables))
+                                .toList())
+                        .mapExpressions(change)
+                : block.body();
+        List<Order> keys =
+                Order.map(block.orderBy(), key -> key.equals(Mentions.ORDER_BY_ALL) ? key : change.apply(key));
+        Query hidden = new Query(isOwn ? List.of() : block.ctes(), body, keys, block.limit())
+                .mapQueries(inner -> hide(inner, unshadowed(inner, tables), false));
+        return isOwn ? hidden.withCtes(block.ctes()) : hidden;
+    }
+
+    private static List<Exposed> unshadowed(Query block, List<Exposed> tables) {
+        List<Relation> own = block.body() instanceof Select select ? Scope.visible(select.from()) : List.of();
+        return tables.stream()
+                .filter(table -> own.stream().noneMatch(other -> Identifiers.same(other.aliasName(), table.alias())))
+                .toList();
+    }
+
+    private Item keepName(Item item, List<Exposed> tables) {
+        boolean changes = item.value()
+                .nodes(Expr.Name.class)
+                .anyMatch(name -> !wholeRow(name, tables).equals(name));
+        if (!changes || !item.name().isEmpty() || item.value().contains(Expr.Star.class::isInstance)) {
+            return item;
+        }
+        return new Item(
+                item.value(), item.columnName().isEmpty() ? SqlPrinter.display(item.value()) : item.columnName());
+    }
+
+    private Expr wholeRow(Expr.Name name, List<Exposed> tables) {
+        String word = name.path().getFirst();
+        for (Exposed table : tables) {
+            if (name.path().size() == 1
+                    && Identifiers.same(word, table.alias())
+                    && !otherNames.contains(Identifiers.fold(word))) {
+                return Expr.Call.of("struct_pack")
+                        .withArguments(table.own().stream()
+                                .map(column -> new Item(Expr.Name.of(table.alias(), column), column))
+                                .toList());
+            }
+        }
+        return name;
+    }
+
+    private Expr exclude(Expr.Star star, List<Exposed> tables) {
+        Expr pattern = star.pattern();
+        if (pattern != null) {
+            return new Expr.Star("", List.of(), List.of(), List.of(), true, narrow(pattern, tables));
         }
         List<Expr.Name> excluded = new ArrayList<>(star.exclude());
-        for (Relation.Table table : tables) {
-            String alias = table.alias().name();
-            if (star.relation().isEmpty() || star.relation().equalsIgnoreCase(alias)) {
-                hidden.stream()
+        for (Exposed table : tables) {
+            if (star.relation().isEmpty() || Identifiers.same(star.relation(), table.alias())) {
+                table.gained().stream()
                         .filter(column -> star.exclude().stream()
-                                .noneMatch(name -> name.path().getLast().equalsIgnoreCase(column.name())))
-                        .forEach(column -> excluded.add(Expr.Name.of(alias, column.name())));
+                                .noneMatch(name -> isNamed(name, column)
+                                        && (name.path().size() == 1
+                                                || Identifiers.same(name.path().getFirst(), table.alias()))))
+                        .forEach(column -> excluded.add(Expr.Name.of(table.alias(), column)));
             }
         }
         return star.withExclude(excluded);
+    }
+
+    /** What stands in COLUMNS. The parser has made a lambda into a filter of a star, which leaves the hidden columns out already. */
+    private Expr narrow(Expr pattern, List<Exposed> tables) {
+        if (pattern instanceof Expr.Literal && !usesGroups) {
+            Expr matches = Expr.Call.of("regexp_matches", LAMBDA_COLUMN, pattern);
+            return Expr.Call.of(
+                    "list_filter", exclude(Expr.Star.ALL, tables), Operator.LAMBDA.of(LAMBDA_COLUMN, matches));
+        }
+        if (pattern instanceof Expr.Literal
+                || pattern.contains(Expr.Star.class::isInstance)
+                || Exprs.isCall(pattern, "list_value")
+                || Exprs.isOperation(pattern, Operator.ARRAY)) {
+            return pattern;
+        }
+        throw refusal("a computed COLUMNS");
+    }
+
+    private static TidewaterException refusal(String construct) {
+        return SqlErrors.invalid(
+                "_partition and _position cannot be combined with %s here; select them in a subquery", construct);
     }
 }

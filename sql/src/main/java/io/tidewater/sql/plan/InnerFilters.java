@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -86,7 +87,7 @@ final class InnerFilters {
     private static Optional<Expr> origin(Expr.Name name, Relation.Alias alias, Select inner, Scope scope) {
         List<String> path = name.path();
         String wanted = path.getLast();
-        if (path.size() > 2 || (path.size() == 2 && !path.getFirst().equalsIgnoreCase(alias.name()))) {
+        if (path.size() > 2 || (path.size() == 2 && !Identifiers.same(path.getFirst(), alias.name()))) {
             return Optional.empty();
         }
         if (inner.items().equals(List.of(Item.of(Expr.Star.ALL))) && inner.from() instanceof Relation.Table) {
@@ -97,7 +98,7 @@ final class InnerFilters {
             return Optional.empty();
         }
         return inner.items().stream()
-                .filter(item -> item.columnName().equalsIgnoreCase(wanted))
+                .filter(item -> Identifiers.same(item.columnName(), wanted))
                 .findFirst()
                 .map(Item::value)
                 .filter(value -> value instanceof Expr.Name column && !isAlsoAlias(column, inner))
@@ -106,7 +107,7 @@ final class InnerFilters {
 
     private static boolean isAlsoAlias(Expr.Name column, Select select) {
         return select.items().stream()
-                .anyMatch(item -> item.name().equalsIgnoreCase(column.path().getLast())
+                .anyMatch(item -> Identifiers.same(item.name(), column.path().getLast())
                         && !item.value().equals(column));
     }
 }

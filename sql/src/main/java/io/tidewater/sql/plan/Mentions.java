@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Order;
 import io.tidewater.sql.tree.Query;
@@ -7,7 +8,6 @@ import io.tidewater.sql.tree.Relation;
 import io.tidewater.sql.tree.Select;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -26,10 +26,10 @@ final class Mentions {
     Mentions(Query block, Select select) {
         block.allNodes().forEach(node -> {
             if (node instanceof Expr.Name(List<String> path)) {
-                path.forEach(part -> words.add(fold(part)));
-                bareNames.add(path.size() == 1 ? fold(path.getFirst()) : "");
+                path.forEach(part -> words.add(Identifiers.fold(part)));
+                bareNames.add(path.size() == 1 ? Identifiers.fold(path.getFirst()) : "");
             } else if (node instanceof Expr.Star star) {
-                wholeRelations.add(fold(star.relation()));
+                wholeRelations.add(Identifiers.fold(star.relation()));
             }
         });
         List<Order> keys = block.orderBy().stream()
@@ -45,26 +45,22 @@ final class Mentions {
             everything |= relation instanceof Relation.Pivot;
             if (relation instanceof Relation.Join join) {
                 everything |= join.match() == Relation.Join.Match.NATURAL;
-                join.using().forEach(column -> words.add(fold(column)));
+                join.using().forEach(column -> words.add(Identifiers.fold(column)));
             }
         });
     }
 
     boolean spells(String column) {
-        return words.contains(fold(column));
+        return words.contains(Identifiers.fold(column));
     }
 
     boolean mayUse(Relation.Table table, String column) {
-        String alias = fold(table.alias().name());
+        String alias = Identifiers.fold(table.alias().name());
         return everything
                 || spells(column)
                 || !table.alias().columns().isEmpty()
                 || wholeRelations.contains(alias)
                 // A relation's bare name is its whole row, as a struct.
                 || bareNames.contains(alias);
-    }
-
-    private static String fold(String name) {
-        return name.toLowerCase(Locale.ROOT);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.sql.plan;
 
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Query;
 import io.tidewater.sql.tree.Relation;
@@ -10,7 +11,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +30,8 @@ public final class ParsedSelect {
     private final Set<Integer> shapingParameters = new TreeSet<>();
     private final Query written;
     private final Function<List<String>, Optional<ParsedSelect>> views;
+    private final List<Query> writtenViews = new ArrayList<>();
+    private final List<Query.Cte> hoistedViews = new ArrayList<>();
     private final ClockWords clockWords;
     private final Query query;
     private final int parameterCount;
@@ -37,7 +39,6 @@ public final class ParsedSelect {
     private final boolean makesDates;
     private final boolean remembered;
     private int cteCount;
-    private int viewCount;
 
     /** A statement that is run once. */
     public ParsedSelect(Query written) {
@@ -52,8 +53,10 @@ public final class ParsedSelect {
         this.written = written;
         this.views = views;
         this.remembered = remembered;
-        clockWords = ClockWords.in(written);
-        query = rename(Confinement.apply(written), Map.of());
+        Query renamed = rename(Confinement.apply(written), Map.of(), true);
+        query = renamed.withCtes(
+                Stream.concat(hoistedViews.stream(), renamed.ctes().stream()).toList());
+        clockWords = ClockWords.in(written, writtenViews);
         if (references.size() > MAX_TABLE_REFERENCES) {
             throw SqlErrors.invalid("A statement can name tables at most %d times", MAX_TABLE_REFERENCES);
         }
@@ -77,7 +80,7 @@ public final class ParsedSelect {
         remembered = false;
     }
 
-    /** The statement with a subquery for each name that {@code plainViews} knows. */
+    /** The statement with a subquery or a CTE for each name that {@code plainViews} knows. */
     public ParsedSelect expand(Function<List<String>, Optional<ParsedSelect>> plainViews) {
         return references.values().stream()
                         .anyMatch(path -> plainViews.apply(path).isPresent())
@@ -85,7 +88,7 @@ public final class ParsedSelect {
                 : this;
     }
 
-    /** By generated name, the names in FROM that are not CTEs. */
+    /** By generated name, the names in FROM that are not CTEs. Those of a WITH come first, then FROM from the left. */
     public Map<String, List<String>> references() {
         return Collections.unmodifiableMap(references);
     }
@@ -95,9 +98,9 @@ public final class ParsedSelect {
         return parameterCount;
     }
 
-    /** Whether the outermost block has a LIMIT or an OFFSET. */
+    /** Whether any block has a LIMIT or an OFFSET. */
     public boolean isLimited() {
-        return !query.limit().equals(Query.Limit.NONE);
+        return query.blocks().anyMatch(block -> !block.limit().equals(Query.Limit.NONE));
     }
 
     public boolean hasJoins() {
@@ -156,39 +159,63 @@ public final class ParsedSelect {
                 .map(node -> ((Expr.Parameter) node).number());
     }
 
-    private Query rename(Query block, Map<String, String> outerCtes) {
+    /** @param isClosed whether the block can see no column of another, as those of expressions and later joins can */
+    private Query rename(Query block, Map<String, String> outerCtes, boolean isClosed) {
         Map<String, String> visible = new HashMap<>(outerCtes);
         List<Query.Cte> ctes = new ArrayList<>();
         for (Query.Cte cte : block.ctes()) {
-            String name = cte.name().toLowerCase(Locale.ROOT);
-            String generated = "cte_" + ++cteCount;
+            String generated = nextCteName();
             Map<String, String> before = Map.copyOf(visible);
-            visible.put(name, generated);
-            ctes.add(cte.with(generated, renameCte(cte, before, visible)));
+            visible.put(Identifiers.fold(cte.name()), generated);
+            ctes.add(cte.with(generated, renameCte(cte, before, visible, isClosed)));
         }
-        Query renamed = block.withCtes(List.of()).mapQueries(inner -> rename(inner, visible));
-        if (renamed.body() instanceof Select select) {
-            renamed = renamed.withBody(select.withFrom(select.from()
-                    .rewrite(from -> from instanceof Relation.Table table ? renameTable(table, visible) : from)));
-        }
-        return renamed.withCtes(ctes);
+        Query.Body body = switch (block.body()) {
+            case Query.SetOperation(String operator, List<Query> parts) ->
+                new Query.SetOperation(
+                        operator,
+                        parts.stream()
+                                .map(part -> rename(part, visible, isClosed))
+                                .toList());
+            case Select select -> select.withFrom(renameFrom(select.from(), visible, isClosed));
+        };
+        return new Query(ctes, body, block.orderBy(), block.limit())
+                .mapExpressions(expr -> expr.rewrite(node -> node instanceof Expr.Subquery subquery
+                        ? subquery.withQuery(rename(subquery.query(), visible, false))
+                        : node));
+    }
+
+    private String nextCteName() {
+        return "cte_" + ++cteCount;
+    }
+
+    private Relation renameFrom(Relation from, Map<String, String> ctes, boolean isClosed) {
+        int[] passed = {0};
+        return from.rewrite(relation -> {
+            boolean isFirst = passed[0]++ == 0;
+            return switch (relation) {
+                case Relation.Table table -> renameTable(table, ctes, isClosed && isFirst);
+                case Relation.Derived(Query inner, Relation.Alias alias) ->
+                    new Relation.Derived(rename(inner, ctes, isClosed && isFirst), alias);
+                default -> relation;
+            };
+        });
     }
 
     /** Only the second part of a recursive CTE sees the CTE itself. */
-    private Query renameCte(Query.Cte cte, Map<String, String> without, Map<String, String> with) {
+    private Query renameCte(Query.Cte cte, Map<String, String> without, Map<String, String> with, boolean isClosed) {
         if (cte.recursive() && cte.query().body() instanceof Query.SetOperation union) {
             if (cte.query().ctes().isEmpty()) {
                 return cte.query()
                         .withBody(new Query.SetOperation(
                                 union.operator(),
                                 List.of(
-                                        rename(union.parts().getFirst(), without),
-                                        rename(union.parts().getLast(), with))))
+                                        rename(union.parts().getFirst(), without, isClosed),
+                                        rename(union.parts().getLast(), with, isClosed))))
                         .mapExpressions(ParsedSelect::refuseSubquery);
             }
-            return rename(cte.query(), with);
+            return rename(cte.query(), with, isClosed);
         }
-        return rename(cte.query(), without);
+        return rename(cte.query(), without, isClosed);
     }
 
     private static Expr refuseSubquery(Expr expr) {
@@ -198,24 +225,36 @@ public final class ParsedSelect {
         return expr;
     }
 
-    private Relation renameTable(Relation.Table table, Map<String, String> ctes) {
-        String generated = table.path().size() == 1 ? ctes.get(table.name().toLowerCase(Locale.ROOT)) : null;
+    private Relation renameTable(Relation.Table table, Map<String, String> ctes, boolean isClosed) {
+        Relation.Alias alias = table.alias().orNamed(table.name());
+        String generated = table.path().size() == 1 ? ctes.get(Identifiers.fold(table.name())) : null;
         if (generated == null) {
             ParsedSelect view = views.apply(table.path()).orElse(null);
             if (view != null) {
-                if (++viewCount > MAX_TABLE_REFERENCES) {
-                    throw SqlErrors.invalid(
-                            "Views are named over %d times here, or %s reads itself",
-                            MAX_TABLE_REFERENCES, table.name());
-                }
-                // A view sees none of its reader's CTEs.
-                return new Relation.Derived(
-                        rename(Confinement.apply(view.written), Map.of()),
-                        table.alias().orNamed(table.name()));
+                return expandView(view.written, table.name(), alias, isClosed);
             }
             generated = "source_" + (references.size() + 1);
             references.put(generated, table.path());
         }
-        return new Relation.Table(List.of(generated), table.alias().orNamed(table.name()));
+        return new Relation.Table(List.of(generated), alias);
+    }
+
+    /**
+     * A view sees none of its reader's CTEs or columns. Where a subquery would see columns, it becomes a CTE of the outermost block.
+     * Elsewhere it is a subquery, into which the reader's conditions can move.
+     */
+    private Relation expandView(Query view, String name, Relation.Alias alias, boolean isClosed) {
+        writtenViews.add(view);
+        if (writtenViews.size() > MAX_TABLE_REFERENCES) {
+            throw SqlErrors.invalid(
+                    "Views are named over %d times here, or %s reads itself", MAX_TABLE_REFERENCES, name);
+        }
+        Query rows = rename(Confinement.apply(view), Map.of(), true);
+        if (isClosed) {
+            return new Relation.Derived(rows, alias);
+        }
+        String generated = nextCteName();
+        hoistedViews.add(new Query.Cte(generated, List.of(), rows, false, ""));
+        return new Relation.Table(List.of(generated), alias);
     }
 }

@@ -1,8 +1,6 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.Deadline;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.scan.cache.Memo;
 import io.tidewater.scan.engine.Engine;
@@ -17,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ public final class Planner {
             Set<Long> smallTables,
             boolean pushesWork) {}
 
-    private record Use(ParsedSelect statement, Map<String, Source> sources, int index) {}
+    private record Use(ParsedSelect statement, Map<String, Source> sources, Object key) {}
 
     private final Engine engine;
     private final Parser parser;
@@ -93,7 +91,7 @@ public final class Planner {
                 : Optional.empty();
     }
 
-    /** See {@link TextParameters#settle}. */
+    /** See {@link TextUses}. */
     public ParsedSelect settleTexts(
             ParsedSelect statement,
             Map<String, Source> sources,
@@ -101,27 +99,12 @@ public final class Planner {
             Arguments arguments,
             boolean shown,
             Deadline deadline) {
-        if (!TextParameters.areIn(given, TextParameters.hasDates(statement, sources.values()))) {
+        boolean hasDates = TextParameters.hasDates(statement, sources.values());
+        if (!TextParameters.areIn(given, hasDates)) {
             return statement;
         }
-        IntFunction<String> typeOfUse = index -> typesOfUses.get(new Use(statement, sources, index), deadline, () -> {
-            Binder binder = new Binder(engine, 1, List.of(), deadline);
-            Query open = TextParameters.leavingOpen(statement.query(), index, arguments);
-            try {
-                return binder.describe(declare(open, new HashMap<>(sources), binder)).parameters().stream()
-                        .findFirst()
-                        .map(ResultColumn::sqlType)
-                        .orElse(ResultColumn.UNKNOWN_TYPE);
-            } catch (TidewaterException e) {
-                if (e.code() != ErrorCode.INVALID_SQL) {
-                    throw e;
-                }
-                // The statement's own error comes first, if it has one.
-                describe(statement, sources, deadline);
-                return ResultColumn.UNKNOWN_TYPE;
-            }
-        });
-        return statement.with(TextParameters.settle(statement.query(), given, typeOfUse, shown));
+        Probes probes = new Probes(statement, sources, deadline);
+        return statement.with(new TextUses(statement.query(), given, arguments, hasDates, probes).settle(shown));
     }
 
     /** A statement's types, before its parameters have values. */
@@ -149,6 +132,7 @@ public final class Planner {
         Query query = declare(filled, sources, binder);
         // The statement is bound as it was written, so its errors and its types are DuckDB's own.
         List<ResultColumn> columns = binder.describe(query).columns();
+        shape.statement().clockWords().refuseMade(query, columns, binder);
         BlockPlanner.Context context =
                 new BlockPlanner.Context(sources, shape.smallTables(), shape.pushesWork(), binder, new ArrayList<>());
         Query planned = InnerFilters.apply(query, sources)
@@ -160,7 +144,7 @@ public final class Planner {
     }
 
     private static Query declare(Query query, Map<String, Source> sources, Binder binder) {
-        Query exposed = query.rewrite(block -> HiddenColumns.expose(block, sources));
+        Query exposed = query.rewrite(block -> HiddenColumns.expose(block, sources, binder));
         sources.forEach((name, source) -> binder.declare(name, source.columns()));
         return exposed;
     }
@@ -177,5 +161,47 @@ public final class Planner {
                     subquery.query().withBody(select.withItems(List.of(Item.of(Expr.Literal.of(1))))));
         }
         return node;
+    }
+
+    /** Binds variants of one statement. */
+    private final class Probes implements TextUses.Probes {
+        private final ParsedSelect statement;
+        private final Map<String, Source> sources;
+        private final Deadline deadline;
+
+        Probes(ParsedSelect statement, Map<String, Source> sources, Deadline deadline) {
+            this.statement = statement;
+            this.sources = sources;
+            this.deadline = deadline;
+        }
+
+        @Override
+        public String typeOfOpen(Object key, Supplier<Query> query) {
+            Supplier<String> type = () -> describe(query.get()).parameters().stream()
+                    .findFirst()
+                    .map(ResultColumn::sqlType)
+                    .orElse(ResultColumn.UNKNOWN_TYPE);
+            // A failure may be due to a value that the key leaves out, so it is not kept.
+            return Binder.unlessInvalid(
+                            () -> statement.isRemembered() && key.toString().length() <= MAX_CACHED_CHARS
+                                    ? typesOfUses.get(new Use(statement, sources, key), deadline, type)
+                                    : type.get())
+                    .orElse(ResultColumn.UNKNOWN_TYPE);
+        }
+
+        @Override
+        public boolean binds(Query query) {
+            return Binder.unlessInvalid(() -> describe(query)).isPresent();
+        }
+
+        @Override
+        public void requireBinds(Query query) {
+            describe(query);
+        }
+
+        private Engine.Description describe(Query query) {
+            Binder binder = new Binder(engine, 1, List.of(), deadline);
+            return binder.describe(declare(query, new HashMap<>(sources), binder));
+        }
     }
 }

@@ -1,17 +1,19 @@
 package io.tidewater.sql.plan;
 
 import io.tidewater.core.batch.ResultColumn;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Operator;
 import io.tidewater.sql.tree.Relation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Says which table a column of one FROM clause surely belongs to. It is no binder: DuckDB has already bound the whole
@@ -21,12 +23,20 @@ final class Scope {
     private final Map<String, Source> sources;
     private final List<Relation.Table> members = new ArrayList<>();
     private final List<Relation.Join> joins = new ArrayList<>();
+    private final List<Relation> relations;
+    /** Of all visible relations, folded. */
+    private final List<String> aliases = new ArrayList<>();
+
     private boolean hasStrangers;
 
     /** The scope of a FROM clause, or of the two sides of one join. */
     Scope(List<Relation> relations, Map<String, Source> sources) {
         this.sources = sources;
+        this.relations = relations;
         relations.forEach(this::add);
+        // Tables are told apart by their aliases from here on.
+        hasStrangers |= members.removeIf(member ->
+                Collections.frequency(aliases, Identifiers.fold(member.alias().name())) > 1);
     }
 
     /** The relations whose columns can be named from above, which the right side of a SEMI or ANTI join is not. */
@@ -49,6 +59,7 @@ final class Scope {
         relation.nodes(Relation.Join.class).forEach(joins::add);
         hasStrangers |= joins.stream().anyMatch(Scope::onlyFilters);
         for (Relation leaf : visible(relation)) {
+            aliases.add(Identifiers.fold(leaf.aliasName()));
             if (leaf instanceof Relation.Table table
                     && sources.containsKey(table.name())
                     && table.alias().columns().isEmpty()
@@ -69,24 +80,54 @@ final class Scope {
         return !hasStrangers;
     }
 
-    /** The column as {@code alias.column}, spelled as they are declared. */
+    /** The column as {@code alias.column}, spelled as they are declared, if the name can mean no other. */
     Optional<Expr.Name> resolve(Expr.Name name) {
-        List<String> path = name.path();
-        String column = path.getLast();
-        if (path.size() > 2 || (path.size() == 1 && isMerged(column) && !leftmostWins())) {
+        List<Expr.Name> candidates = candidates(name, members);
+        if (candidates.isEmpty()) {
             return Optional.empty();
         }
-        for (Relation.Table member : members) {
-            String alias = member.alias().name();
-            if (path.size() == 1 || alias.equalsIgnoreCase(path.getFirst())) {
-                for (ResultColumn candidate : source(member).columns()) {
-                    if (candidate.name().equalsIgnoreCase(column)) {
-                        return Optional.of(Expr.Name.of(alias, candidate.name()));
+        String column = name.path().getLast();
+        boolean isMerged = name.path().size() == 1 && joins.stream().anyMatch(join -> merges(join, column));
+        boolean isSure = isMerged
+                ? leftmostWins() && relations.size() == 1 && mergesAll(relations.getFirst(), name)
+                : candidates.size() == 1;
+        return isSure ? Optional.of(candidates.getFirst()) : Optional.empty();
+    }
+
+    /** Whether any table has the column, be that in doubt or not. */
+    boolean hasColumn(Expr.Name name) {
+        return !candidates(name, members).isEmpty();
+    }
+
+    /** Whether the name can stand for a relation's whole row. */
+    boolean hasRelation(Expr.Name name) {
+        return name.path().size() == 1
+                && aliases.contains(Identifiers.fold(name.path().getFirst()));
+    }
+
+    private List<Expr.Name> candidates(Expr.Name name, List<Relation.Table> tables) {
+        List<String> path = name.path();
+        List<Expr.Name> found = new ArrayList<>();
+        for (Relation.Table table : tables) {
+            String alias = table.alias().name();
+            if (path.size() == 1 || (path.size() == 2 && Identifiers.same(alias, path.getFirst()))) {
+                for (ResultColumn column : source(table).columns()) {
+                    if (Identifiers.same(column.name(), path.getLast())) {
+                        found.add(Expr.Name.of(alias, column.name()));
                     }
                 }
             }
         }
-        return Optional.empty();
+        return found;
+    }
+
+    /** Whether each join that has the column on both of its sides makes one of the two. */
+    private boolean mergesAll(Relation from, Expr.Name name) {
+        return from.nodes(Relation.Join.class)
+                .allMatch(join -> merges(join, name.path().getLast())
+                        || Stream.of(join.left(), join.right())
+                                .map(side -> side.nodes(Relation.Table.class).toList())
+                                .anyMatch(tables -> candidates(name, tables).isEmpty()));
     }
 
     /** The expression with every column resolved, if they all can be. */
@@ -112,7 +153,7 @@ final class Scope {
     static boolean keepTheirNames(List<String> names) {
         List<String> given = names.stream()
                 .filter(name -> !name.isEmpty())
-                .map(name -> name.toLowerCase(Locale.ROOT))
+                .map(Identifiers::fold)
                 .toList();
         return Set.copyOf(given).size() == given.size()
                 && (given.size() == names.size()
@@ -128,10 +169,9 @@ final class Scope {
                 || (Exprs.isOperation(expr, Operator.ARROW) && !(expr.children().getLast() instanceof Expr.Literal));
     }
 
-    private boolean isMerged(String column) {
-        return joins.stream()
-                .anyMatch(join -> join.match() == Relation.Join.Match.NATURAL
-                        || join.using().stream().anyMatch(column::equalsIgnoreCase));
+    private static boolean merges(Relation.Join join, String column) {
+        return join.match() == Relation.Join.Match.NATURAL
+                || join.using().stream().anyMatch(merged -> Identifiers.same(merged, column));
     }
 
     /** A USING column is the left side's, unless an outer join keeps rows of the right. */

@@ -5,6 +5,7 @@ import io.tidewater.columns.rollup.SortedRollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Exprs;
 import io.tidewater.sql.tree.Item;
@@ -231,12 +232,8 @@ final class StepPlanner {
         return alias.name();
     }
 
-    /** DuckDB ignores the case of ASCII letters alone. */
+    /** An empty name is one that DuckDB makes up. */
     private static boolean isSameName(String left, String right) {
-        return !left.isEmpty()
-                && left.equalsIgnoreCase(right)
-                && IntStream.range(0, left.length())
-                        .allMatch(at ->
-                                left.charAt(at) == right.charAt(at) || (left.charAt(at) | right.charAt(at)) < 0x80);
+        return !left.isEmpty() && Identifiers.same(left, right);
     }
 }

@@ -99,6 +99,9 @@ public final class ViewCompiler {
         block.allNodes().forEach(node -> {
             NotPushable.unless(!(node instanceof Expr.Parameter), "it cannot have parameters or read the clock");
             NotPushable.unless(
+                    !(node instanceof Expr.Star || node instanceof Expr.Positional),
+                    "it must name its columns, and cannot use *, COLUMNS or #n");
+            NotPushable.unless(
                     !(node instanceof Expr.Subquery || node instanceof Expr.Window),
                     "it cannot have subqueries or window functions");
             NotPushable.unless(

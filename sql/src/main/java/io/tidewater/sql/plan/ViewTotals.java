@@ -3,6 +3,7 @@ package io.tidewater.sql.plan;
 import io.tidewater.columns.rollup.Rollup;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.Identifiers;
 import io.tidewater.sql.tree.Expr;
 import io.tidewater.sql.tree.Item;
 import io.tidewater.sql.tree.Order;
@@ -95,11 +96,10 @@ final class ViewTotals {
 
     private Optional<String> columnOf(Expr.Name name) {
         List<String> path = name.path();
-        NotPushable.unless(
-                path.size() == 1 || (path.size() == 2 && path.getFirst().equalsIgnoreCase(alias)));
+        NotPushable.unless(path.size() == 1 || (path.size() == 2 && Identifiers.same(path.getFirst(), alias)));
         return view.columns().stream()
                 .map(ResultColumn::name)
-                .filter(path.getLast()::equalsIgnoreCase)
+                .filter(column -> Identifiers.same(column, path.getLast()))
                 .findFirst();
     }
 
@@ -107,7 +107,7 @@ final class ViewTotals {
     private boolean isAlias(Expr.Name name) {
         String word = name.path().getFirst();
         return name.path().size() == 1
-                && !word.equalsIgnoreCase(alias)
-                && items.stream().anyMatch(item -> item.name().equalsIgnoreCase(word));
+                && !Identifiers.same(word, alias)
+                && items.stream().anyMatch(item -> Identifiers.same(item.name(), word));
     }
 }

@@ -10,7 +10,6 @@ import io.tidewater.spi.table.Stemming;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ViewCompiler;
 import io.tidewater.sql.run.Names.Entry;
-import io.tidewater.sql.statement.Command.ObjectKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -91,8 +90,9 @@ final class CatalogTables {
         try {
             columns = describe(entry, access, deadline);
         } catch (TidewaterException e) {
-            // A plain view whose sources are gone, or closed to this caller, must not hide all other columns.
-            if (entry.kind() != ObjectKind.PLAIN_VIEW || e.code().isTransient()) {
+            // One view that cannot be read, as when its sources are gone or closed to this caller, must not hide all
+            // columns.
+            if (e.code().isTransient()) {
                 throw e;
             }
             return Stream.empty();

@@ -18,9 +18,9 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.RowWriter;
-import io.tidewater.spi.sql.TimeText;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.plan.ParsedSelect;
+import io.tidewater.sql.plan.TextParameters;
 import io.tidewater.sql.statement.Command;
 import io.tidewater.sql.statement.Definitions;
 import io.tidewater.sql.statement.PlainValues;
@@ -166,10 +166,7 @@ final class Inserts {
         }
         List<Item> items = new ArrayList<>();
         for (Item item : select.items()) {
-            boolean isTime = item.value() instanceof Expr.Parameter(int number)
-                    && number >= 1
-                    && number <= given.size()
-                    && given.get(number - 1) instanceof TimeText;
+            boolean isTime = TextParameters.passesOnOffset(item.value(), given);
             items.add(
                     isTime
                             ? new Item(

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +90,12 @@ final class Selects {
         private Planned(ParsedSelect written, List<@Nullable Object> params, RunningQuery query, boolean shown) {
             this.query = query;
             Deadline deadline = query.deadline();
-            if (query.request().follow() != null && written.isLimited()) {
+            ParsedSelect parsed = expandViews(written, query.access(), deadline);
+            if (query.request().follow() != null && parsed.isLimited()) {
                 throw new TidewaterException(
                         ErrorCode.INVALID_REQUEST,
                         "'follow' takes no LIMIT or OFFSET, since the result's cut would pass the rows that were left out");
             }
-            ParsedSelect parsed = expandViews(written, query.access(), deadline);
             arguments = new Arguments(params, parsed.parameterCount(), query.startedAt());
             Map<String, Entry> entries = lookUp(parsed, query.access(), deadline);
             List<TableDefinition> tables =
@@ -186,18 +187,24 @@ final class Selects {
     Planned planShared(int start, RunningQuery query) {
         Deadline deadline = query.deadline();
         try {
-            Literals shared = sharedPlans.find(query.sql(), query.request().params(), deadline, shape -> {
+            Literals shape =
+                    sharedPlans.repeatedShape(query.sql(), query.request().params());
+            if (shape != null) {
                 ParsedSelect statement = parse(shape.sql(), start, deadline);
-                Map<String, Entry> entries = lookUp(statement, query.access(), deadline);
-                return planner.plan(
+                Map<String, Source> sources = sources(
                         statement,
-                        sources(statement, entries, table -> table.schema().version(), deadline),
-                        Set.of(),
-                        new Arguments(shape.params(), statement.parameterCount(), query.startedAt()),
+                        lookUp(statement, query.access(), deadline),
+                        table -> table.schema().version(),
                         deadline);
-            });
-            if (shared != null) {
-                return planAndKeep(shared.sql(), start, shared.params(), query);
+                Arguments arguments = new Arguments(shape.params(), statement.parameterCount(), query.startedAt());
+                Supplier<Plan> plan = () -> planner.plan(statement, sources, Set.of(), arguments, deadline);
+                if (sharedPlans.isSafe(shape, sources, deadline, plan)) {
+                    Planned planned = planAndKeep(shape.sql(), start, shape.params(), query);
+                    // Its cut may have another schema than the one that was judged.
+                    if (planned.sources.equals(sources)) {
+                        return planned;
+                    }
+                }
             }
         } catch (TidewaterException e) {
             // The statement as written has the same fault, and its error will point into the user's own text.

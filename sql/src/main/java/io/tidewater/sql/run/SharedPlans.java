@@ -11,12 +11,14 @@ import io.tidewater.sql.plan.Conditions.Condition;
 import io.tidewater.sql.plan.Literals;
 import io.tidewater.sql.plan.Plan;
 import io.tidewater.sql.plan.Read;
+import io.tidewater.sql.plan.Source;
 import io.tidewater.sql.plan.Step;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class SharedPlans {
     private static final int MAX_SHAPES = 1_024;
     private static final int MAX_CHARS = 8 << 10;
+
+    /** Whether a literal becomes a filter depends on its column's type. */
+    private record Key(String sql, Map<String, Source> sources) {}
 
     /** What must take the literals: conditions, and perhaps a search. */
     private record Uses(List<Condition> conditions, Read.@Nullable Search search) {
@@ -37,22 +42,24 @@ final class SharedPlans {
 
     private final Cache<String, String> firstTexts = Caches.ofCount(MAX_SHAPES);
     /** Empty for a shape that cannot be shared. */
-    private final Memo<String, Optional<Uses>> uses = new Memo<>(MAX_SHAPES);
+    private final Memo<Key, Optional<Uses>> uses = new Memo<>(MAX_SHAPES);
+
+    /** The statement with parameters, or null unless that shape has come before with other literals. */
+    @Nullable
+    Literals repeatedShape(String sql, List<@Nullable Object> params) {
+        Literals shape = literalsOf(sql, params);
+        return shape == null || sql.equals(firstTexts.get(shape.sql(), _ -> sql)) ? null : shape;
+    }
 
     /**
-     * The statement with parameters, or null if it should run as written.
+     * Whether the shape may run in the statement's place.
      *
-     * @param planner is asked once for a shape, when that has come with different literals
+     * @param planner is asked once for a shape and its sources
      */
-    @Nullable
-    Literals find(String sql, List<@Nullable Object> params, Deadline deadline, Function<Literals, Plan> planner) {
-        Literals shape = literalsOf(sql, params);
-        if (shape == null || sql.equals(firstTexts.get(shape.sql(), _ -> sql))) {
-            return null;
-        }
-        Optional<Uses> all = uses.get(shape.sql(), deadline, () -> {
+    boolean isSafe(Literals shape, Map<String, Source> sources, Deadline deadline, Supplier<Plan> planner) {
+        Optional<Uses> all = uses.get(new Key(shape.sql(), sources), deadline, () -> {
             try {
-                return usesOf(planner.apply(shape));
+                return usesOf(planner.get());
             } catch (TidewaterException e) {
                 if (e.code() != ErrorCode.INVALID_SQL) {
                     throw e;
@@ -61,7 +68,7 @@ final class SharedPlans {
             }
         });
         Arguments arguments = new Arguments(shape.params(), shape.params().size(), Instant.now());
-        return all.filter(known -> known.areSureOf(arguments)).isPresent() ? shape : null;
+        return all.filter(known -> known.areSureOf(arguments)).isPresent();
     }
 
     /** Null if the statement has no literal that could become a parameter. */

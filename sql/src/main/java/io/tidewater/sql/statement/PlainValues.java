@@ -94,6 +94,9 @@ public final class PlainValues {
             return add(
                     column, type.equals(ColumnType.TIMESTAMP) || type.equals(ColumnType.TIMESTAMPTZ) ? inUtc : given);
         }
+        if ((value instanceof Double || value instanceof Float) && !castsByItsDigits((Number) value, type)) {
+            return false;
+        }
         if (!(value instanceof String) || type.equals(ColumnType.TEXT)) {
             column.add(value);
             return value != null || column.column().nullable();
@@ -108,5 +111,15 @@ public final class PlainValues {
             }
         });
         return parsed.isPresent();
+    }
+
+    /** A column takes a floating-point number by its printed digits, and CAST by its bits. They agree while the digits are few. */
+    private static boolean castsByItsDigits(Number value, ColumnType type) {
+        double limit = value instanceof Float ? 1e6 : 1e14;
+        return switch (type.kind()) {
+            case REAL, DOUBLE -> true;
+            case DECIMAL -> Math.abs(value.doubleValue()) * Math.pow(10, type.scale()) < limit;
+            default -> Math.abs(value.doubleValue()) < limit;
+        };
     }
 }

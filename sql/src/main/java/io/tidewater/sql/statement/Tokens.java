@@ -116,6 +116,10 @@ public final class Tokens {
         if (start == sql.length()) {
             return new Token(Kind.END, "", start, start);
         }
+        if (sql.startsWith("/*", start)) {
+            // An open comment is a symbol, which whoever reads on will stumble over.
+            return new Token(Kind.SYMBOL, "/*", start, sql.length());
+        }
         char first = sql.charAt(start);
         if (first == '\'' || first == '"') {
             return quoted(start, first);
@@ -147,22 +151,34 @@ public final class Tokens {
     private int skipBlanks(int from) {
         int index = from;
         while (index < sql.length()) {
-            if (Character.isWhitespace(sql.charAt(index))) {
-                index++;
-            } else if (sql.startsWith("--", index)) {
-                index = after("\n", index + 2);
-            } else if (sql.startsWith("/*", index)) {
-                index = after("*/", index + 2);
-            } else {
+            int after = Character.isWhitespace(sql.charAt(index)) ? index + 1 : afterComment(index);
+            if (after == index) {
                 break;
             }
+            index = after;
         }
         return index;
     }
 
-    private int after(String ending, int from) {
-        int index = sql.indexOf(ending, from);
-        return index < 0 ? sql.length() : index + ending.length();
+    /** The same index unless a whole comment starts there. As in DuckDB, a carriage return ends a line, and comments nest. */
+    private int afterComment(int start) {
+        int index = start;
+        if (sql.startsWith("--", start)) {
+            while (index < sql.length() && sql.charAt(index) != '\n' && sql.charAt(index) != '\r') {
+                index++;
+            }
+        } else if (sql.startsWith("/*", start)) {
+            int depth = 0;
+            do {
+                if (index >= sql.length()) {
+                    return start;
+                }
+                int change = sql.startsWith("/*", index) ? 1 : sql.startsWith("*/", index) ? -1 : 0;
+                depth += change;
+                index += change == 0 ? 1 : 2;
+            } while (depth > 0);
+        }
+        return index;
     }
 
     private static boolean isWordPart(char c) {

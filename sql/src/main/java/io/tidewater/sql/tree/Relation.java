@@ -32,6 +32,19 @@ public sealed interface Relation {
         return nodes().filter(type::isInstance).map(type::cast);
     }
 
+    /** Empty if it has none. */
+    default String aliasName() {
+        return switch (this) {
+            case Table table -> table.alias().name();
+            case Derived derived -> derived.alias().name();
+            case Values values -> values.alias().name();
+            case TableFunction function ->
+                function.alias().orNamed(function.call().name()).name();
+            case Pivot pivot -> pivot.alias().name();
+            case Join _, None _ -> "";
+        };
+    }
+
     /**
      * What may follow a relation. Each part may be empty.
      *

@@ -73,7 +73,7 @@ final class Backend {
             return known.description;
         }
         Unrolled flat = Unrolled.of(sql.text(), declaredOids, List.of());
-        String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat.sql());
+        String text = isRead ? dialect.query(flat.sql(), flat.declaredOids()) : dialect.change(flat);
         SqlService.Description found = flat.rollUp(explaining(
                 sql, () -> services.workers().await(() -> services.sql().describe(text, access))));
         known.description = dialect.wasTimeless() ? found : null;
@@ -102,7 +102,7 @@ final class Backend {
         CompletableFuture<Void> cancel = session.startWork();
         Deadline deadline = deadline();
         Unrolled flat = Unrolled.of(change.sql().text(), declaredOids, parameters);
-        String text = dialect.change(flat.sql());
+        String text = dialect.change(flat);
         if (writes && session.block() != null) {
             return insertInBlock(change, text, flat.values(), deadline, cancel);
         }

@@ -4,8 +4,10 @@ import io.tidewater.server.postgres.catalog.CatalogRewriter;
 import io.tidewater.server.postgres.statement.Lexeme;
 import io.tidewater.server.postgres.statement.Lexer;
 import io.tidewater.server.postgres.types.Parameters;
+import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.spi.cluster.Cluster;
 import java.math.BigDecimal;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +33,8 @@ final class Dialect implements CatalogRewriter.Context {
     String query(String sql, List<Integer> declaredOids) {
         consulted = false;
         boolean mayChange = !declaredOids.isEmpty() || sql.contains("::");
-        return CatalogRewriter.rewrite(mayChange ? respell(sql, declaredOids) : sql, this);
+        return CatalogRewriter.rewrite(
+                mayChange ? respell(sql, Lexer.all(sql), declaredOids, new BitSet()) : sql, this);
     }
 
     /** Whether the last {@link #query} depended on its arguments alone. */
@@ -39,9 +42,14 @@ final class Dialect implements CatalogRewriter.Context {
         return !consulted;
     }
 
-    /** An INSERT's parameters take their columns' types, so they need no casts. */
-    String change(String sql) {
-        return sql.contains("::") ? respell(sql, List.of()) : sql;
+    /** An INSERT's parameters have their declared types as a query's do. There are no values if it is only described. */
+    String change(Unrolled statement) {
+        String sql = statement.sql();
+        if (statement.declaredOids().isEmpty() && !sql.contains("::")) {
+            return sql;
+        }
+        List<Lexeme> lexemes = Lexer.all(sql);
+        return respell(sql, lexemes, statement.declaredOids(), storedAsTheyAre(lexemes, statement));
     }
 
     @Override
@@ -63,14 +71,54 @@ final class Dialect implements CatalogRewriter.Context {
                 || cluster.state().findTableOfView(name).isPresent();
     }
 
-    private static String respell(String sql, List<Integer> declaredOids) {
-        List<Lexeme> lexemes = Lexer.all(sql);
+    /**
+     * The places of the parameters that are a whole value in a row of VALUES, and so are converted straight to their columns' types.
+     * A cast would change nothing for them, and would make a long INSERT slow.
+     */
+    private static BitSet storedAsTheyAre(List<Lexeme> lexemes, Unrolled statement) {
+        BitSet places = new BitSet();
+        boolean inRows = false;
+        int depth = 0;
+        for (int at = 0; at < lexemes.size(); at++) {
+            Lexeme lexeme = lexemes.get(at);
+            if (lexeme.is("(") || lexeme.is("[") || lexeme.is("{")) {
+                depth++;
+            } else if (lexeme.is(")") || lexeme.is("]") || lexeme.is("}")) {
+                depth--;
+            } else if (depth == 0 && !lexeme.is(",") && !lexeme.is(";")) {
+                if (inRows || lexeme.is("select") || lexeme.is("from")) {
+                    return new BitSet();
+                }
+                inRows = lexeme.is("values");
+            } else if (inRows && depth == 1 && lexeme.kind() == Lexeme.Kind.PARAMETER && at + 1 < lexemes.size()) {
+                Lexeme before = lexemes.get(at - 1);
+                Lexeme after = lexemes.get(at + 1);
+                places.set(
+                        at,
+                        (before.is("(") || before.is(","))
+                                && (after.is(")") || after.is(","))
+                                && !mayHaveOffset(statement, lexeme.parameterNumber() - 1));
+            }
+        }
+        return places;
+    }
+
+    /** Only its type says that the offset in the text of a {@code timestamptz} counts. */
+    private static boolean mayHaveOffset(Unrolled statement, int index) {
+        return index >= 0
+                && index < statement.values().size()
+                && statement.declaredOids().get(index) == PostgresType.TIMESTAMPTZ.oid()
+                && statement.values().get(index) instanceof String text
+                && !text.endsWith("+00");
+    }
+
+    private static String respell(String sql, List<Lexeme> lexemes, List<Integer> declaredOids, BitSet uncast) {
         StringBuilder result = new StringBuilder();
         int copied = 0;
         for (int index = 0; index < lexemes.size(); index++) {
             Lexeme lexeme = lexemes.get(index);
             Optional<String> replacement = lexeme.kind() == Lexeme.Kind.PARAMETER
-                    ? typed(lexeme, declaredOids)
+                    ? typed(lexeme, uncast.get(index) ? List.of() : declaredOids)
                     : literal(lexemes.subList(index, lexemes.size()));
             if (replacement.isPresent()) {
                 result.append(sql, copied, lexeme.start()).append(' ').append(replacement.get());

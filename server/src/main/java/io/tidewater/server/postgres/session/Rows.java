@@ -9,6 +9,7 @@ import io.tidewater.core.schema.ColumnType;
 import io.tidewater.server.format.TextValues;
 import io.tidewater.server.postgres.types.PostgresType;
 import io.tidewater.server.postgres.wire.PostgresException;
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,7 +124,33 @@ final class Rows {
         } catch (IllegalArgumentException _) {
             throw PostgresException.resultTypeChanged();
         }
-        return converted.build().column(0);
+        ColumnVector result = converted.build().column(0);
+        for (int each = 0; each < actual.rowCount(); each++) {
+            if (!actual.isNull(each) && !isKept(actual.valueAt(each), result.valueAt(each))) {
+                throw PostgresException.resultTypeChanged();
+            }
+        }
+        return result;
+    }
+
+    /** Text is read as any type that it spells, so a conversion that succeeds may yet have rounded or decoded the value. */
+    private static boolean isKept(@Nullable Object actual, @Nullable Object shown) {
+        if (actual instanceof byte[] || shown instanceof byte[]) {
+            return false;
+        }
+        if (!(shown instanceof Float || shown instanceof Double)) {
+            return true;
+        }
+        double number = ((Number) shown).doubleValue();
+        return switch (actual) {
+            case Float _ -> true;
+            case Double precise -> Double.compare(precise, number) == 0;
+            // No double is 0.1, so the one that prints so stands for it.
+            case BigDecimal decimal
+            when decimal.stripTrailingZeros().scale() > 0 -> decimal.compareTo(BigDecimal.valueOf(number)) == 0;
+            case Number whole -> new BigDecimal(whole.toString()).compareTo(new BigDecimal(number)) == 0;
+            case null, default -> false;
+        };
     }
 
     private static BatchBuilder builderOf(List<ResultColumn> columns) {

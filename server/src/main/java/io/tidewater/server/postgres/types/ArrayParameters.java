@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ArrayParameters {
     private static final Pattern ELEMENT = Pattern.compile(
             "\\G\\s*+(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|([^\"\\\\{},]++))(?:,|(}$))", Pattern.DOTALL);
+    private static final Pattern PADDING = Pattern.compile("(?<!\\s)\\s++\\z");
 
     private ArrayParameters() {}
 
@@ -24,11 +25,14 @@ final class ArrayParameters {
             if (!text.startsWith("{") || !element.find()) {
                 throw SqlState.INVALID_TEXT.error("A parameter is not an array of one dimension");
             }
-            String bare = element.group(2);
+            // Only ASCII's spaces are padding. A driver does not quote an element for any other.
+            String bare = element.group(2) == null
+                    ? null
+                    : PADDING.matcher(element.group(2)).replaceFirst("");
             elements.add(
                     bare == null
                             ? parseElement.apply(element.group(1).replaceAll("(?s)\\\\(.)", "$1"))
-                            : bare.strip().equalsIgnoreCase("null") ? null : parseElement.apply(bare.strip()));
+                            : bare.equalsIgnoreCase("null") ? null : parseElement.apply(bare));
         }
         return elements;
     }

@@ -1,0 +1,196 @@
+package io.tidewater.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.server.sql.Answer;
+import io.tidewater.server.sql.PlainDuck;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A name means what it does to one DuckDB, whatever else has that name, or the statement is refused. */
+class NamesTest {
+    private static InProcessCluster cluster;
+    private static TidewaterClient client;
+    private static PlainDuck plain;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException, SQLException {
+        cluster = new InProcessCluster(directory, Map.of("query.small_table_rows", "10"));
+        client = cluster.client().build();
+        plain = new PlainDuck();
+        both(
+                "CREATE TABLE readings (meter INTEGER, region INTEGER, day INTEGER, wh INTEGER, \"ZÄHLER\" INTEGER) WITH (partitions = 1)",
+                "CREATE TABLE meters (meter INTEGER, region INTEGER, day INTEGER, \"zähler\" INTEGER) WITH (partitions = 1)",
+                "CREATE TABLE tariffs (region INTEGER, price INTEGER) WITH (partitions = 1)",
+                "INSERT INTO readings SELECT range % 3, range % 2, range // 3, range, range % 3 FROM range(30)",
+                "INSERT INTO meters VALUES (0, 2, 9, 1), (1, 1, 5, 2), (2, 2, 1, 0)",
+                "INSERT INTO tariffs VALUES (1, 3), (1, 4), (2, 7)",
+                "CREATE VIEW last_reading AS SELECT *, row_number() OVER (PARTITION BY meter ORDER BY day DESC) AS rn FROM readings QUALIFY rn = 1",
+                "CREATE VIEW last_tariff AS SELECT *, row_number() OVER (PARTITION BY region ORDER BY price DESC) AS rn FROM tariffs QUALIFY rn = 1",
+                "CREATE VIEW over_tariff AS SELECT * FROM last_tariff");
+        rows("CREATE VIEW first_meter AS SELECT meter FROM readings ORDER BY _partition, _position LIMIT 1");
+        plain.execute("CREATE VIEW first_meter AS SELECT meter FROM readings ORDER BY wh LIMIT 1");
+    }
+
+    @AfterAll
+    static void stop() throws SQLException {
+        client.close();
+        cluster.close();
+        plain.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT meter, wh * price FROM last_reading JOIN last_tariff USING (region)",
+                "SELECT meter, price FROM last_reading JOIN (FROM over_tariff) USING (region)",
+                "SELECT meter, (WITH t AS (FROM over_tariff) SELECT count(*) FROM t) AS n FROM last_reading",
+                "SELECT r.day AS read_on, m.day, sum(wh) FROM readings r JOIN meters m USING (meter) GROUP BY ALL ORDER BY day, 1 LIMIT 3",
+                "SELECT DISTINCT r.day AS read_on, m.day FROM readings r JOIN meters m USING (meter) ORDER BY day, 1 LIMIT 3",
+                "SELECT sum(wh) FROM readings r, meters m JOIN tariffs t USING (region) WHERE r.meter = m.meter AND region = 2",
+                "SELECT region, count(*) FROM readings r, meters m NATURAL JOIN tariffs t GROUP BY region",
+                "SELECT wh FROM readings r JOIN meters m USING (meter) WHERE \"zähler\" = 2",
+                "SELECT wh, -wh AS \"zähler\" FROM readings ORDER BY \"ZÄHLER\", wh LIMIT 2",
+                "WITH \"é\" AS (SELECT 1 AS x), \"É\" AS (SELECT 2 AS x) FROM \"é\"",
+                "SELECT wh, price FROM readings t, tariffs t WHERE wh = 1 AND price = 3"
+            })
+    void aNameThatOthersHaveToo(String sql) throws SQLException {
+        assertSame(sql, sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_json(r)::TEXT AS x FROM readings r ORDER BY %s LIMIT 2",
+                "SELECT (SELECT r::TEXT) AS x FROM readings r ORDER BY %s LIMIT 2",
+                "SELECT COLUMNS('^[^m]') FROM readings ORDER BY %s LIMIT 2",
+                "SELECT COLUMNS('^m(.*)') AS '\\1' FROM readings ORDER BY %s LIMIT 2",
+                "SELECT COLUMNS(lambda c: c <> 'day') FROM readings ORDER BY %s LIMIT 2",
+                "SELECT max(COLUMNS('[a-z]')) FROM readings r JOIN tariffs USING (region) WHERE r.%s >= 0",
+                "SELECT * LIKE '%%i%%' FROM readings ORDER BY %s LIMIT 2",
+                "SELECT s.* FROM readings t, LATERAL (SELECT t.*) s ORDER BY t.%s LIMIT 2",
+                "SELECT #2 FROM readings ORDER BY %s LIMIT 2",
+                "SELECT * FROM readings PIVOT (sum(wh) FOR day IN (1, 2)) WHERE meter IN (FROM first_meter)",
+                "SELECT * FROM readings UNPIVOT (v FOR k IN (wh, day)) WHERE meter = (SELECT meter FROM readings ORDER BY %s LIMIT 1)",
+                "SELECT k, v FROM readings UNPIVOT (v FOR k IN (region, day)) ORDER BY %s, k LIMIT 3"
+            })
+    void hiddenColumnsStayHidden(String sql) throws SQLException {
+        assertSame(sql.formatted("_position"), sql.formatted("wh"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT #6 FROM readings r, tariffs ORDER BY r._position",
+                "SELECT * FROM readings UNPIVOT (v FOR k IN (wh, day)) ORDER BY _position",
+                "SELECT COLUMNS('(.*)') AS 'my_\\1' FROM readings ORDER BY _position"
+            })
+    void hiddenColumnsThatCannotStayHiddenAreRefused(String sql) {
+        assertThatThrownBy(() -> rows(sql)).hasMessageContaining("select them in a subquery");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT localtime FROM (SELECT unnest({'localtime': wh}) FROM readings)",
+                "SELECT (SELECT localtime) FROM (SELECT COLUMNS('wh') AS 'local\\1', unnest({'localtime': wh}) FROM readings)",
+                "SELECT localtime FROM readings UNPIVOT (localtime FOR kind IN (wh))",
+                "SELECT unnest({'localtime': wh}) FROM readings ORDER BY localtime"
+            })
+    void aMadeColumnIsNotReplacedByTheClock(String sql) {
+        assertThatThrownBy(() -> rows(sql)).hasMessageContaining("the column or the clock");
+        assertThat(rows("SELECT current_date + x > DATE '2026-01-01' FROM unnest([1]) t(x)"))
+                .isEqualTo("[[true]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COLUMNS(*) IS NOT NULL", "COLUMNS('^w') > 0", "#2 > 0"})
+    void aMaterializedViewMustNameTheColumnsOfItsWhere(String where) {
+        assertThatThrownBy(() -> rows("CREATE MATERIALIZED VIEW v AS SELECT meter, sum(wh) AS wh FROM readings WHERE "
+                        + where + " GROUP BY meter"))
+                .hasMessageContaining("must name its columns");
+    }
+
+    @Test
+    void aPlainViewFailsWhileItsColumnIsGone() {
+        rows("CREATE TABLE bills (price INTEGER)");
+        rows("CREATE VIEW dues AS SELECT price AS due FROM bills");
+        rows("ALTER TABLE bills RENAME COLUMN price TO cents");
+        assertThatThrownBy(() -> rows("SELECT due FROM tariffs, dues")).hasMessageContaining("price");
+    }
+
+    @Test
+    void aPlainViewBelongsToTheFirstTableOfItsFrom() {
+        rows("CREATE VIEW own_1 AS SELECT * FROM meters WHERE region IN (SELECT region FROM tariffs)");
+        rows("CREATE VIEW own_2 AS SELECT * FROM meters JOIN (FROM tariffs) USING (region)");
+        rows("CREATE VIEW own_3 AS SELECT * FROM (FROM meters) JOIN tariffs USING (region)");
+        assertThat(rows("SELECT #3, count(*) FROM system.tables WHERE #1 LIKE 'own%' GROUP BY ALL"))
+                .isEqualTo("[[meters, 3]]");
+    }
+
+    @Test
+    void anInsertTellsADotlessLetterFromItsTwin() {
+        rows("CREATE TABLE turns (sıra INTEGER, sira INTEGER)");
+        rows("INSERT INTO turns (sira) VALUES (1)");
+        assertThat(rows("FROM turns")).isEqualTo("[[null, 1]]");
+    }
+
+    @Test
+    void aSharedPlanEndsWithItsColumnsTypes() throws SQLException {
+        String lookup = "SELECT meter FROM lookups WHERE meter = 1 AND taken >= '2027-01-05 1%d:00'";
+        for (String type : List.of("TIMESTAMP", "DATE")) {
+            both(
+                    "CREATE TABLE lookups (meter INTEGER, taken " + type + ") WITH (key = 'meter')",
+                    "INSERT INTO lookups VALUES (1, '2027-01-05')");
+            for (int hour = 0; hour < 9; hour++) {
+                assertSame(lookup.formatted(hour), lookup.formatted(hour));
+            }
+            both("DROP TABLE lookups");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(1, 1) -- north\r, (2, 2) -- south\r, (3, 3)",
+                "(1, 1) /* a /* b */ , (2, 2) -- */ , (3, 3)",
+                "(1.2345678901234567e18, 1.2345678901234567e18)"
+            })
+    void aPlainInsertStoresWhatDuckDbDoes(String values) throws SQLException {
+        both(
+                "DROP TABLE IF EXISTS inserted",
+                "CREATE TABLE inserted (a BIGINT, b DECIMAL(20,0))",
+                "INSERT INTO inserted VALUES " + values);
+        assertSame("FROM inserted", "FROM inserted");
+        assertThatThrownBy(() -> rows("INSERT INTO inserted VALUES (1, 1) /* , (2, 2)"))
+                .hasMessageContaining("unterminated");
+    }
+
+    private static void assertSame(String sql, String plainSql) throws SQLException {
+        assertThat(Answer.of(client.query(sql)).differenceFrom(plain.query(plainSql), false))
+                .as(sql)
+                .isEmpty();
+    }
+
+    private static void both(String... statements) throws SQLException {
+        for (String sql : statements) {
+            rows(sql);
+            plain.execute(sql.replaceFirst(" WITH \\(.*\\)$", ""));
+        }
+    }
+
+    private static String rows(String sql) {
+        return Answer.of(client.query(sql)).rows().toString();
+    }
+}
