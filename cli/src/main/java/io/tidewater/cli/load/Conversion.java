@@ -1,16 +1,42 @@
 package io.tidewater.cli.load;
 
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.batch.BatchCheck;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnBuilder;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.server.format.RowAssembler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
-/** The second pass over a file: turns its rows into batches, as the survey decided. */
+/** Turns a file's rows into batches, as the survey decided. */
 record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions options) {
+    /** Fails with an {@link UncheckedIOException} that names a row, if a write would refuse the chunk. Returns its size. */
+    int rehearse(List<Row> chunk) {
+        try {
+            BatchCheck.verify(toBatch(chunk), schema);
+            return chunk.size();
+        } catch (TidewaterException e) {
+            if (chunk.size() > 1) {
+                rehearse(chunk.subList(0, chunk.size() / 2));
+                rehearse(chunk.subList(chunk.size() / 2, chunk.size()));
+            }
+            String problem = chunk.size() > 1
+                    ? "%s to %d: these rows and their nulls are too large for one write"
+                            .formatted(chunk.getFirst().place(), chunk.getLast().number())
+                    : chunk.getFirst().place() + ", "
+                            + String.valueOf(e.getMessage()).replaceFirst("^Row 1, ", "");
+            throw new UncheckedIOException(problem, new IOException(problem, e));
+        }
+    }
+
     ColumnBatch toBatch(List<Row> chunk) {
-        RowAssembler rows = new RowAssembler(schema);
+        RowAssembler rows = new RowAssembler(filled());
         List<ColumnBuilder> targets =
                 readings.stream().map(reading -> rows.column(reading.name())).toList();
         for (Row row : chunk) {
@@ -28,5 +54,14 @@ record Conversion(Schema schema, List<Survey.Reading> readings, LoadOptions opti
             rows.endRow();
         }
         return rows.finish();
+    }
+
+    /** Only the file's columns, since a table's others would count toward the size of a write. */
+    private Schema filled() {
+        Set<String> names = readings.stream().map(Survey.Reading::name).collect(Collectors.toSet());
+        List<Column> columns = schema.columns().stream()
+                .filter(column -> names.isEmpty() || names.contains(column.name()))
+                .toList();
+        return new Schema(schema.version(), columns, schema.lastFieldId());
     }
 }

@@ -33,7 +33,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
         Set<String> columnNames = schema == null
                 ? Set.of()
                 : schema.columns().stream()
-                        .map(column -> Records.comparable(column.name()))
+                        .map(column -> ColumnNames.comparable(column.name()))
                         .collect(Collectors.toSet());
         List<CsvLayout> layouts = new ArrayList<>();
         for (char delimiter :
@@ -181,7 +181,7 @@ record CsvLayout(char delimiter, List<CsvLine> above, CsvLine header, List<CsvLi
 
     private static Set<String> namesIn(CsvLine line) {
         return line.fields().stream()
-                .map(Records::comparable)
+                .map(ColumnNames::comparable)
                 .filter(name -> !name.isEmpty())
                 .collect(Collectors.toSet());
     }

@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,10 @@ final class FolderRecords implements Records {
         for (String folder : folders) {
             String name = unescape(folder.substring(0, folder.indexOf('=')));
             String value = folder.substring(folder.indexOf('=') + 1);
-            String key = Records.comparable(name);
-            boolean inFile = file.names().stream().map(Records::comparable).anyMatch(key::equals);
-            if (!inFile
+            Predicate<String> isMeant = other -> other.equalsIgnoreCase(name) || ColumnNames.areAlike(name, other);
+            if (file.names().stream().noneMatch(isMeant)
                     && (schema == null
-                            || schema.columns().stream()
-                                    .anyMatch(column ->
-                                            Records.comparable(column.name()).equals(key)))) {
+                            || schema.columns().stream().map(Column::name).anyMatch(isMeant))) {
                 folderNames.add(name);
                 folderValues.add(value.equals(NULL) ? null : unescape(value));
             }

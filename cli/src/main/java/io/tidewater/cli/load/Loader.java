@@ -19,14 +19,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.commons.codec.digest.DigestUtils;
+import org.apache.commons.io.function.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
@@ -58,8 +62,8 @@ public final class Loader {
                 throw new IOException(file + " is not a file");
             }
         }
-        for (Path file : files) {
-            load(file);
+        for (int index = 0; index < files.size(); index++) {
+            load(files.get(index), files.subList(index + 1, files.size()));
         }
         if (options.level() == Level.DURABLE) {
             Deadline.afterMillis(Long.MAX_VALUE)
@@ -68,17 +72,28 @@ public final class Loader {
         }
     }
 
-    private void load(Path file) throws IOException {
+    private void load(Path file, List<Path> later) throws IOException {
         Optional<Table> existing = findTable();
         Schema schema = existing.map(Table::schema).orElse(null);
-        Survey.Findings findings;
-        try (Records records = Records.open(file, options, schema)) {
-            findings =
-                    Survey.of(records, schema, options, rows -> report("%s: checked %,d rows".formatted(file, rows)));
-        } catch (IOException | UncheckedIOException e) {
-            throw new IOException("%s: %s. Nothing of this file was written".formatted(file, e.getMessage()), e);
+        Survey survey = survey(file, schema);
+        List<Survey> others = new ArrayList<>();
+        for (Path other : schema == null ? later : List.<Path>of()) {
+            others.add(survey(other, null));
         }
-        Table table = existing.isPresent() ? existing.get() : createTable(file, findings);
+        Survey.Findings findings = check(file, schema, records -> {
+            Survey.Findings found = survey.findings(others);
+            if (schema == null && found.readings().isEmpty()) {
+                throw new IOException("it has no columns to make a table from");
+            }
+            Conversion conversion =
+                    new Conversion(schema == null ? found.asSchema() : schema, found.readings(), options);
+            AtomicLong rows = new AtomicLong();
+            Chunks.of(records)
+                    .gather(Chunks.mapping(conversion::rehearse))
+                    .forEach(count -> report("%s: converted %,d rows".formatted(file, rows.addAndGet(count))));
+            return found;
+        });
+        Table table = existing.isPresent() ? existing.get() : createTable(findings);
         try (Records records = Records.open(file, options, schema);
                 Producer producer = producerOf(file, records, table)) {
             long skipped = send(file, records, findings, table, producer);
@@ -93,6 +108,24 @@ public final class Loader {
             throw e.getCause();
         } catch (CompletionException e) {
             throw TidewaterException.from(e);
+        }
+    }
+
+    private Survey survey(Path file, @Nullable Schema schema) throws IOException {
+        return check(
+                file,
+                schema,
+                records -> Survey.of(
+                        records, schema, options, rows -> report("%s: checked %,d rows".formatted(file, rows))));
+    }
+
+    /** A pass over a file that writes nothing. */
+    private <T> T check(Path file, @Nullable Schema schema, IOFunction<Records, T> pass) throws IOException {
+        try (Records records = Records.open(file, options, schema)) {
+            return pass.apply(records);
+        } catch (IOException | UncheckedIOException e) {
+            String cause = Objects.requireNonNullElse(e.getMessage(), "it ends too soon");
+            throw new IOException("%s: %s. Nothing of this file was written".formatted(file, cause), e);
         }
     }
 
@@ -164,10 +197,7 @@ public final class Loader {
         }
     }
 
-    private Table createTable(Path file, Survey.Findings findings) throws IOException {
-        if (findings.readings().isEmpty()) {
-            throw new IOException(file + " has no columns to make a table from");
-        }
+    private Table createTable(Survey.Findings findings) {
         String statement = findings.readings().stream()
                 .map(reading -> Identifiers.quote(reading.name()) + " " + reading.type())
                 .collect(Collectors.joining(", ", "CREATE TABLE " + Identifiers.quote(tableName) + " (", ")"));

@@ -2,6 +2,7 @@ package io.tidewater.cli.load;
 
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.core.schema.Schema;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One pass over a file's rows, with each value as text. */
@@ -49,14 +50,10 @@ interface Records extends AutoCloseable {
         return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
     }
 
+    /** The JDK's own gzip stream would take a file that is cut off between two members for whole. */
     static InputStream bytesOf(Path file) throws IOException {
         InputStream raw = Files.newInputStream(file);
-        return isGzipped(file) ? new GZIPInputStream(raw, 1 << 16) : raw;
-    }
-
-    /** A name as it is compared: without regard to case, spaces or punctuation between its words. */
-    static String comparable(String name) {
-        return name.replaceAll("[^\\p{L}\\p{N}]+", " ").strip().toLowerCase(Locale.ROOT);
+        return isGzipped(file) ? new BufferedInputStream(new GzipCompressorInputStream(raw, true), 1 << 16) : raw;
     }
 
     /** Null at the end, however often it is asked. */

@@ -29,7 +29,16 @@ final class Survey {
     /** How to read the file's column at {@code index} into the table's column {@code name}. */
     record Reading(int index, String name, ColumnType type, Convention convention) {}
 
-    record Findings(List<Reading> readings, long rowCount) {}
+    record Findings(List<Reading> readings, long rowCount) {
+        /** The table that they would make. */
+        Schema asSchema() {
+            List<Column> columns = new ArrayList<>();
+            for (Reading reading : readings) {
+                columns.add(new Column(Column.FIRST_USER_FIELD_ID + columns.size(), reading.name, reading.type, true));
+            }
+            return new Schema(1, columns, Column.FIRST_USER_FIELD_ID + columns.size() - 1);
+        }
+    }
 
     /** {@code target} is null for a table that is yet to be made, and for a column that is left out. */
     private record Source(String name, @Nullable Column target, List<Trial> trials) {}
@@ -51,7 +60,7 @@ final class Survey {
     }
 
     /** Without a schema, it guesses one. An IOException, checked or not, says where the file is wrong or ambiguous. */
-    static Findings of(Records records, @Nullable Schema schema, LoadOptions options, LongConsumer progress)
+    static Survey of(Records records, @Nullable Schema schema, LoadOptions options, LongConsumer progress)
             throws IOException {
         Survey whole = new Survey(records, schema, options);
         whole.addSources(records.names().size(), records.headerPlace());
@@ -61,7 +70,22 @@ final class Survey {
                     whole.append(part);
                     progress.accept(whole.rowCount);
                 });
-        return new Findings(whole.readings(), whole.rowCount);
+        return whole;
+    }
+
+    /** @param others surveys without a schema of the files that will go into the same new table, whose values a guess must hold too */
+    Findings findings(List<Survey> others) throws IOException {
+        return new Findings(readings(others), rowCount);
+    }
+
+    /** Whether this file's values for a column, if it has any, plainly have the type. */
+    private boolean allows(String column, ColumnType type) {
+        return sources.stream()
+                .filter(source -> source.name().equalsIgnoreCase(column) || ColumnNames.areAlike(source.name(), column))
+                .filter(source -> source.trials().stream().anyMatch(Trial::hasValues))
+                .allMatch(source -> source.trials().stream()
+                        .anyMatch(trial ->
+                                trial.type.fitsIn(type) && !trial.isHopeless() && !trial.isDoubtful(options.given())));
     }
 
     private Survey see(List<Row> chunk) {
@@ -118,7 +142,7 @@ final class Survey {
         List<Column> alike = table.find(name)
                 .map(List::of)
                 .orElseGet(() -> table.columns().stream()
-                        .filter(column -> Records.comparable(column.name()).equals(Records.comparable(name)))
+                        .filter(column -> ColumnNames.areAlike(column.name(), name))
                         .toList());
         if (alike.size() != 1) {
             throw new IOException("%s: the table has no column '%s' (--skip leaves one out); it has %s"
@@ -172,7 +196,7 @@ final class Survey {
         lastRowWithValue[target.fieldId()] = rowCount;
     }
 
-    private List<Reading> readings() throws IOException {
+    private List<Reading> readings(List<Survey> others) throws IOException {
         Set<Convention> proven = sources.stream()
                 .flatMap(source -> source.trials().stream())
                 .filter(trial -> !trial.isHopeless() && !trial.isDoubtful(options.given()))
@@ -183,7 +207,11 @@ final class Survey {
             Source source = sources.get(index);
             for (Trial trial : source.trials()) {
                 boolean lastResort = trial.equals(source.trials().getLast());
-                if (!lastResort && (trial.isHopeless() || !trial.hasValues() || trial.isDoubtful(options.given()))) {
+                boolean isGoodGuess = trial.hasValues()
+                        && !trial.isHopeless()
+                        && !trial.isDoubtful(options.given())
+                        && others.stream().allMatch(other -> other.allows(source.name(), trial.type));
+                if (!lastResort && !isGoodGuess) {
                     continue;
                 }
                 Convention convention =

@@ -156,8 +156,9 @@ class FaithfulLoadTest {
         Schema existing = columns == null ? null : schemaOf(Arrays.asList(columns.split(", ")));
         try (Records first = Records.open(file, options, existing);
                 Records second = Records.open(file, options, existing)) {
-            List<Survey.Reading> readings =
-                    Survey.of(first, existing, options, _ -> {}).readings();
+            List<Survey.Reading> readings = Survey.of(first, existing, options, _ -> {})
+                    .findings(List.of())
+                    .readings();
             Schema schema = existing != null
                     ? existing
                     : schemaOf(readings.stream()

@@ -1,0 +1,107 @@
+package io.tidewater.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.NodeLogs;
+import io.tidewater.cli.TestCluster;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file is loaded whole and unchanged, or not at all. */
+@ExtendWith(NodeLogs.class)
+class WholeFilesTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path files;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) {
+        cluster = TestCluster.start(directory, 3, Map.of());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aValueThatOnlyAWriteRefusesIsFoundBeforeAnyRowIsWritten() throws IOException {
+        cluster.sql("CREATE TABLE tariffs (until TIMESTAMP)");
+        String file =
+                write("t.csv", "until\n" + "2027-01-01T00:00:00\n".repeat(50_000) + "9999-12-31T23:59:59-05:00\n");
+
+        assertThat(cluster.command("load", "tariffs", file).err())
+                .contains("line 50002, column until", "years 1 to 9999", "Nothing of this file was written");
+        assertThat(rowsOf("SELECT count(*) FROM tariffs")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void aNarrowFileLoadsIntoAWideTable() throws IOException {
+        cluster.sql(IntStream.range(0, 400)
+                .mapToObj("c%d BIGINT"::formatted)
+                .collect(Collectors.joining(", ", "CREATE TABLE wide (", ")")));
+
+        assertThat(cluster.command("load", "wide", write("w.csv", "c7\n" + "1\n".repeat(20_000)))
+                        .err())
+                .doesNotContain("Error");
+        assertThat(rowsOf("SELECT sum(c7) FROM wide")).isEqualTo("[[20000]]");
+    }
+
+    @Test
+    void exportedEnergyIsNotTakenForImported() throws IOException {
+        cluster.sql("CREATE TABLE energy (id BIGINT, \"A+\" DOUBLE)");
+
+        assertThat(cluster.command("load", "energy", write("e.csv", "id,A-\n1,2.5\n"))
+                        .err())
+                .contains("has no column 'A-'");
+    }
+
+    @Test
+    void aNewTableHoldsTheValuesOfAllItsFiles() throws IOException {
+        String berlin = write("berlin.csv", "postcode,register,kwh,n\n10115,1.5,1,1\n");
+        String dresden = write("dresden.csv", "Postcode,register,kwh,n\n01067,12345678901234567.89,0.5,2\n");
+
+        assertThat(cluster.command("load", "meters", berlin, dresden, "--create")
+                        .out())
+                .contains("\"kwh\" DOUBLE, \"n\" BIGINT");
+        assertThat(rowsOf("FROM meters ORDER BY n"))
+                .isEqualTo("[[\"10115\",\"1.5\",1.0,1],[\"01067\",\"12345678901234567.89\",0.5,2]]");
+    }
+
+    @Test
+    void aGzipFileThatIsCutOffBetweenItsMembersIsRefused() throws IOException {
+        cluster.sql("CREATE TABLE zipped (id BIGINT)");
+        ByteArrayOutputStream member = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(member)) {
+            out.write("id\n1\n".getBytes(UTF_8));
+        }
+        member.write(member.toByteArray(), 0, 5);
+        Path file = Files.write(files.resolve("z.csv.gz"), member.toByteArray());
+
+        assertThat(cluster.command("load", "zipped", file.toString()).err())
+                .contains("Nothing of this file was written")
+                .doesNotContain("null");
+    }
+
+    private String write(String name, String content) throws IOException {
+        return Files.writeString(files.resolve(name), content).toString();
+    }
+
+    private static String rowsOf(String sql) throws IOException {
+        return cluster.sql(sql).get("rows").toString();
+    }
+}
