@@ -55,7 +55,7 @@ final class FollowCommand extends Subcommand {
                 .put("sql", "SELECT * FROM %s ORDER BY _partition, _position".formatted(Identifiers.quote(table)))
                 .put("follow", level)
                 .put("since", since);
-        for (long left = lines; left > 0 && !out().checkError(); ) {
+        for (long left = lines; left > 0; ) {
             JsonNode answer =
                     EXACT.readTree(api.postForStream("/v1/sql", request).body());
             request.set("since", answer.get("cut"));

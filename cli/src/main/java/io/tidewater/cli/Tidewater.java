@@ -6,10 +6,11 @@ import io.tidewater.cli.api.ApiException;
 import io.tidewater.cli.api.Http;
 import io.tidewater.cli.api.UnreachableException;
 import io.tidewater.cli.local.LaunchException;
+import io.tidewater.cli.output.StrictOutput;
 import io.tidewater.core.TidewaterException;
-import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -63,7 +64,7 @@ public final class Tidewater {
         if (arguments.length > 0 && List.of("node", "store", "check").contains(arguments[0])) {
             SpareCarriers.start();
         }
-        PrintWriter out = new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)), true);
+        PrintWriter out = StrictOutput.to(new FileOutputStream(FileDescriptor.out));
         int exitCode = run(out, new PrintWriter(System.err, true, UTF_8), arguments);
         Http.closeClients();
         System.exit(exitCode);
@@ -83,9 +84,12 @@ public final class Tidewater {
                 command.usage(err);
                 return ExitCode.USAGE;
             }
-            return command.execute(arguments);
-        } finally {
+            int exitCode = command.execute(arguments);
             out.flush();
+            return exitCode;
+        } catch (StrictOutput.Failure e) {
+            return report(e, err);
+        } finally {
             err.flush();
         }
     }
@@ -98,8 +102,11 @@ public final class Tidewater {
     /** Prints a foreseen failure as one message and a bug with its stack, and returns the exit code. */
     static int report(Exception failure, PrintWriter err) {
         switch (failure) {
-            case ApiException _, LaunchException _, UnreachableException _, IllegalArgumentException _ ->
-                err.println("Error: " + failure.getMessage());
+            case StrictOutput.Failure _,
+                    ApiException _,
+                    LaunchException _,
+                    UnreachableException _,
+                    IllegalArgumentException _ -> err.println("Error: " + failure.getMessage());
             case TidewaterException known -> err.println("Error: " + known.code() + ": " + known.getMessage());
             case IOException _, UncheckedIOException _ ->
                 err.println("Error: " + (failure.getClass() == IOException.class ? failure.getMessage() : failure));

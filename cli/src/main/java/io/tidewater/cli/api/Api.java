@@ -87,7 +87,9 @@ public record Api(
         var reply = Http.send(
                 request.timeout(Duration.ofMillis(timeoutMillis + GRACE_MILLIS)),
                 caFile,
-                HttpResponse.BodyHandlers.ofInputStream());
+                _ -> HttpResponse.BodySubscribers.<InputStream, InputStream>mapping(
+                        HttpResponse.BodySubscribers.ofInputStream(),
+                        body -> new WatchedBody(body, timeoutMillis + GRACE_MILLIS)));
         if (reply.statusCode() != 200) {
             try (InputStream body = reply.body()) {
                 throw new ApiException(reply.statusCode(), new String(body.readNBytes(MAX_ERROR_BYTES), UTF_8));
