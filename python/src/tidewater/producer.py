@@ -35,6 +35,10 @@ class _Batch:
     may_be_written: bool = False
 
 
+def _types_of(table: Any) -> dict[str, str]:
+    return {column["name"].lower(): column["type"] for column in table["columns"]}
+
+
 class Producer:
     """Numbers one producer's batches. Use it from one thread, and only one for each ID at a time.
 
@@ -47,7 +51,9 @@ class Producer:
         self._path = path
         self._id = producer_id
         self._timeout = timeout
-        self._table_id = transport.call(path, timeout)["table_id"]
+        table = transport.call(path, timeout)
+        self._table_id = table["table_id"]
+        self._types = _types_of(table)
         #: Batches that are only accepted, with their tokens. They are sent again if their leader loses them.
         self._held: list[tuple[_Batch, str]] = []
         self._uncertain: _Batch | None = None
@@ -130,7 +136,7 @@ class Producer:
             raise RuntimeError("The last write's outcome is unknown; call settle() first")
         if len(self._held) >= _REMEMBERED_BATCHES - 1:
             self.flush()
-        batch = _Batch(self.next_sequence, *encode_rows(rows))
+        batch = _Batch(self.next_sequence, *encode_rows(rows, self._type_of))
         if len(batch.body) > _MAX_BODY_BYTES:
             raise TidewaterError("TOO_LARGE", "A row is too large for a batch", outcome="not_written")
         try:
@@ -147,6 +153,11 @@ class Producer:
             raise
         self._note_written(batch, ack.token if ack.level == "accepted" else None)
         return ack
+
+    def _type_of(self, column: str) -> str | None:
+        if column.lower() not in self._types:
+            self._types = _types_of(self._transport.call(self._path, self._timeout))
+        return self._types.get(column.lower())
 
     def _note_written(self, batch: _Batch, accepted_token: str | None) -> None:
         self.next_sequence = batch.sequence + 1
