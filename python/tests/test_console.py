@@ -4,6 +4,7 @@ import signal
 from contextlib import contextmanager
 
 import pytest
+import urllib3
 from browsing import open_console, paste, run, wait_for_text
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
@@ -16,6 +17,32 @@ RECORD_LABELS = """
       if (this.canvas.closest("#chart")) labels.push(text);
       fillText.call(this, text, ...place);
     };
+"""
+
+RECORD_OVERHANGS = """
+    const fillText = CanvasRenderingContext2D.prototype.fillText;
+    window.overhangs = [];
+    CanvasRenderingContext2D.prototype.fillText = function (text, ...place) {
+      const end = this.getTransform().f + this.measureText(text).width;
+      if (text.includes("WWW")) overhangs.push(end - this.canvas.height);
+      fillText.call(this, text, ...place);
+    };
+"""
+
+SEND_STATEMENTS_TWICE = """
+    const send = window.fetch;
+    window.fetch = async (path, request) => {
+      if (path === "/v1/sql") {
+        window.sent = { body: request.body, headers: request.headers };
+        await send(path, request);
+      }
+      return send(path, request);
+    };
+"""
+
+HOLD_PROGRESS = """
+    const send = window.fetch;
+    window.fetch = (path, request) => (path === "/v1/progress" ? new Promise(() => {}) : send(path, request));
 """
 
 
@@ -178,3 +205,76 @@ def test_a_durable_token_stays_so_through_a_failover_in_a_store_outage(browser, 
     finally:
         cluster.set_store_faults()
         cluster.restore()
+
+
+def test_a_statement_that_the_browser_sends_twice_runs_once(browser, cluster, client, table):
+    """The browser does so when a connection breaks. Behind a balancer, the copy may reach another node."""
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    browser.execute_script(SEND_STATEMENTS_TWICE)
+
+    run(browser, f"INSERT INTO {table} VALUES (1)")
+
+    wait_for_text(browser, "query-status", "Outcome unknown")
+    sent = browser.execute_script("return sent")
+    copy = urllib3.request("POST", f"{cluster.urls[1]}/v1/sql", body=sent["body"], headers=sent["headers"])
+    assert copy.json()["error"]["outcome"] == "unknown"
+    assert client.query(f"FROM {table}").arrow.num_rows == 1
+
+
+def test_a_new_token_never_shows_the_old_one_s_progress(browser, client, table):
+    client.query(f"CREATE TABLE {table} (id BIGINT)")
+    browser.find_element(By.ID, "token").send_keys(client.producer(table).write([{"id": 1}], "durable").token)
+    wait_for_text(browser, "token-progress", "durable ✓")
+    browser.execute_script(HOLD_PROGRESS)
+
+    run(browser, f"INSERT INTO {table} VALUES (2)")
+
+    wait_for_text(browser, "query-status", "1 written")
+    assert not text_of(browser, "token-progress")
+
+
+def test_ample_headroom_does_not_claim_that_nothing_fills(browser):
+    shown = browser.execute_script(
+        """return import("/console/nodes.js").then(({ showNodes }) => {
+             showNodes([{ node_id: "n1", state: "up", leaders: 1, backlog_bytes: 9, budget_bytes: 1e12,
+                          drain_bytes_per_second: 0, headroom_seconds: 86400 }]);
+             return document.querySelector("#nodes td:last-child").textContent;
+           })"""
+    )
+    assert shown == "over 24 h"
+
+
+def test_a_chart_draws_every_row_or_says_how_many_it_lacks(browser):
+    peaks = browser.execute_script(
+        """return import("/console/series.js").then(({ seriesOf }) =>
+             [...seriesOf([{ type: "TIMESTAMP" }, { name: "v" }], arguments[0]).series[0].points.values()])""",
+        [[f"2027-01-05T10:00:0{time}", v] for time, v in [("0.0001", 5), ("0.0006", 900), ("0.0009", 7), ("1", 1)]],
+    )
+    assert [value for value in peaks if value is not None] == [5, 900, 7, 1]
+
+    labels = chart_labels(browser, "SELECT 1800000000000000000 + i AS id, i AS v FROM range(100) AS t(i)")
+    assert "1,800,000,000,000,000,050" in labels or "1,800,000,000,000,000,040" in labels
+
+    run(browser, "SELECT CASE WHEN i > 1 THEN i END AS id, i AS v FROM range(100) AS t(i)")
+    wait_for_text(browser, "chart", "no place for 2 of the 100 rows")
+
+
+@pytest.mark.parametrize(
+    ("select", "label"),
+    [
+        ("90000000000000000 + i // 3 AS id, i % 3 AS g, i AS v", "90,000,000,000,000,000"),
+        ("i, 100000000000000000 + i AS v", "100,000,000,000,000,060"),
+        ("i, i * 1e-20::DOUBLE AS v", "6E-19"),
+        ("i, i * 1e300::DOUBLE AS v", "6E301"),
+    ],
+)
+def test_very_large_and_small_numbers_get_an_axis(browser, select, label):
+    assert label in chart_labels(browser, f"SELECT {select} FROM range(70) AS t(i)")
+
+
+def test_wide_letters_have_room(browser):
+    browser.execute_script(RECORD_OVERHANGS)
+
+    chart_labels(browser, "SELECT i || 'WWWWWMMMMMWWWWW' AS name, i FROM range(20) AS t(i)")
+
+    assert max(browser.execute_script("return overhangs")) <= 0

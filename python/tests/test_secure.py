@@ -7,7 +7,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
-from browsing import open_console, paste, wait_for_text
+from browsing import open_console, paste, run, wait_for_text
 from conftest import ROOT, Cluster, free_ports
 from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import ForbiddenError
@@ -68,22 +68,39 @@ def test_keys_are_made_used_and_revoked(secure, table):
     assert key_id not in secure.run("key list")
 
 
+def sign_in(browser, pasted: str) -> None:
+    wait_for_text(browser, "sign-in", "needs an API key")
+    paste(browser, "key", pasted)
+    browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
+    wait_for_text(browser, "sign-out", "Sign out")
+
+
 def test_the_console_recovers_from_a_badly_pasted_key_and_signs_out(secure):
     key = (secure.directory / "conf/admin.key").read_text().strip()
     with open_console(secure.urls[0]) as browser:
-
-        def sign_in(pasted: str) -> None:
-            wait_for_text(browser, "sign-in", "needs an API key")
-            paste(browser, "key", pasted)
-            browser.find_element(By.CSS_SELECTOR, "#sign-in button").click()
-            wait_for_text(browser, "sign-out", "Sign out")
-
-        sign_in(key[:9] + "\u2026")
-        sign_in(f"\u201c{key}\u201d\u200b ")
+        sign_in(browser, key[:9] + "\u2026")
+        sign_in(browser, f"\u201c{key}\u201d\u200b ")
         wait_for_text(browser, "summary", "3 of 3 nodes up")
         browser.find_element(By.ID, "sign-out").click()
         wait_for_text(browser, "sign-in", "needs an API key")
         assert browser.execute_script("return sessionStorage.length") == 0
+
+
+def test_the_console_keeps_nothing_of_one_key_for_the_next(secure, table):
+    shown = 'return document.body.innerText + document.getElementById("sql").value'
+    with open_console(secure.urls[0]) as browser:
+        key = secure.new_key("leaver", "--read", table)
+        sign_in(browser, key)
+        run(browser, "SELECT 'a secret'")
+        wait_for_text(browser, "result", "a secret")
+        secure.run("key revoke", key.split("_")[1])
+        sign_in(browser, secure.new_key("successor", "--write", table))
+        assert "a secret" not in browser.execute_script(shown)
+
+        run(browser, "SELECT 'a secret'")
+        wait_for_text(browser, "result", "a secret")
+        # In the same turn as the click, so no node can have had a part in it.
+        assert "a secret" not in browser.execute_script(f'document.getElementById("sign-out").click(); {shown}')
 
 
 def test_a_client_needs_tls_the_authority_and_a_key(secure):

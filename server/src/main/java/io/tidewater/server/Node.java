@@ -20,6 +20,7 @@ import io.tidewater.server.api.KeyEndpoints;
 import io.tidewater.server.api.OperatorEndpoints;
 import io.tidewater.server.api.SqlEndpoint;
 import io.tidewater.server.api.StageEndpoints;
+import io.tidewater.server.api.Tickets;
 import io.tidewater.server.api.WriteEndpoints;
 import io.tidewater.server.auth.Gatekeeper;
 import io.tidewater.server.auth.KeyRing;
@@ -210,7 +211,7 @@ public final class Node implements AutoCloseable {
                 cluster, tables, writes, stages, query.sql(), query.shortReads(), own(new Workers(own.cores())));
         new NativeEndpoints(services, reports, dispatcher);
         new WriteEndpoints(services, routes);
-        new SqlEndpoint(services, routes);
+        new SqlEndpoint(services, new Tickets(context, routes), routes);
         new StageEndpoints(services, routes);
         new IcebergEndpoints(services, lake, routes);
         new OperatorEndpoints(self, control, context.metrics(), routes);

@@ -39,8 +39,10 @@ public final class SqlEndpoint {
     private static final int PROMPT_BYTES = 32 << 10;
 
     private final Services services;
+    private final Tickets tickets;
 
-    public SqlEndpoint(Services services, HttpRoutes routes) {
+    public SqlEndpoint(Services services, Tickets tickets, HttpRoutes routes) {
+        this.tickets = tickets;
         this.services = services;
         routes.addPrompt("POST", "/v1/sql", this::begin);
     }
@@ -64,6 +66,14 @@ public final class SqlEndpoint {
                 arguments.tokens("since"),
                 arguments.has("follow") ? Level.parse(arguments.text("follow")) : null);
         long beganNanos = System.nanoTime();
+        String ticket = exchange.header(Tickets.HEADER);
+        return ticket == null
+                ? run(request, beganNanos, format, exchange)
+                : tickets.redeem(ticket, deadline).thenCompose(_ -> run(request, beganNanos, format, exchange));
+    }
+
+    private CompletableFuture<HttpRoutes.Reply> run(
+            QueryRequest request, long beganNanos, RowFormat format, Exchange exchange) {
         return services.shortReads()
                 .answer(request, exchange.access())
                 .thenApply(page -> page.map(whole -> reply(exchange, format, whole))

@@ -42,7 +42,7 @@ function keepDigits(_name, value, context) {
 }
 
 /** Resolves to the answer. A refusal becomes an Error with the node's fields, such as `code` and `outcome`. */
-export async function post(path, body, signal) {
+export async function post(path, body, signal, headers) {
   const key = sessionStorage.getItem(KEY_ITEM);
   const response = await fetch(path, {
     method: "POST",
@@ -50,16 +50,26 @@ export async function post(path, body, signal) {
       "Content-Type": "application/json",
       "Tidewater-Late-Error": "last-line",
       ...(key && { Authorization: `Bearer ${key}` }),
+      ...headers,
     },
     body: JSON.stringify(body),
     signal,
   });
   const text = await readBounded(response);
+  if (key !== sessionStorage.getItem(KEY_ITEM)) {
+    throw Object.assign(new Error("The key has changed"), { code: "KEY_CHANGED" });
+  }
   const answer = JSON.parse(text.slice(text.lastIndexOf('\n{"error":') + 1), keepDigits);
   if (answer.error) {
     throw Object.assign(new Error(answer.error.message), answer.error);
   }
   return answer;
+}
+
+/** As `post`, with a ticket that works once. When a connection breaks, the browser sends a request again by itself. */
+export async function postOnce(path, body, signal) {
+  const { ticket } = await post("/console/data/ticket", {}, signal);
+  return post(path, body, signal, { "Tidewater-Ticket": ticket });
 }
 
 /** As `post`, but it gives up on a node that hangs. */

@@ -1,12 +1,14 @@
 // Draws a result's chart with uPlot. Every label has room for all of its digits.
 
+import { isNumber } from "./api.js";
 import { byId, element } from "./dom.js";
+import { scaleOf } from "./scale.js";
 import { seriesOf } from "./series.js";
 import uPlot from "./uplot.js";
 
 const COLOURS = ["#14809e", "#e0622b", "#7b5ea7", "#4c9a2a", "#c2417f", "#b8950f", "#3f6fd8", "#8a6a4f", "#2bb3a3"];
 const PLOT_HEIGHT = 240;
-const LETTER_WIDTH = 7.5;
+const FONT = "12px system-ui, sans-serif";
 const MAX_LETTERS = 40;
 const DAY = 86_400;
 
@@ -16,10 +18,10 @@ const TIME_STEPS = [
   ...[1, 2, 7, 14, 28, 91, 182, 365, 1461, 3652, 36_524, 365_242, 3_652_425].map((days) => days * DAY),
 ];
 
-const plain = new Intl.NumberFormat("en", { maximumSignificantDigits: 15 });
+const ruler = Object.assign(document.createElement("canvas").getContext("2d"), { font: FONT });
 let shown;
 
-const widthOf = (labels) => LETTER_WIDTH * Math.max(1, ...(labels ?? []).map((label) => label.length));
+const widthOf = (labels) => Math.ceil(Math.max(1, ...(labels ?? []).map((label) => ruler.measureText(label).width)));
 
 function timeLabel(seconds, step) {
   const [day, time] = new Date(Math.round(seconds * 1000)).toISOString().split("T");
@@ -27,17 +29,17 @@ function timeLabel(seconds, step) {
 }
 
 /** The axis along the bottom, and the room that its labels need to the left and right. */
-function bottomAxis({ kind, labels }, width) {
+function bottomAxis({ kind, labels, labelOf }, width) {
   if (kind === "times") {
     const values = (_plot, ticks, _axis, _space, step) => ticks.map((tick) => timeLabel(tick, step));
     return { margin: 45, axis: { incrs: TIME_STEPS, space: 100, values } };
   }
   if (kind === "numbers") {
-    const room = widthOf([...labels.keys()].map(plain.format)) + 30;
-    return { margin: room / 2, axis: { space: room, values: (_plot, ticks) => ticks.map(plain.format) } };
+    const room = widthOf([...labels.keys()].map(labelOf)) + 30;
+    return { margin: room / 2, axis: { space: room, values: (_plot, ticks) => ticks.map(labelOf) } };
   }
   const names = [...labels.values()].map((name) =>
-    name.length > MAX_LETTERS ? `${name.slice(0, MAX_LETTERS)}…` : name,
+    [...name].length > MAX_LETTERS ? `${[...name].slice(0, MAX_LETTERS).join("")}…` : name,
   );
   const upright = widthOf(names) > (0.85 * width) / names.length;
   const axis = { splits: () => [...labels.keys()], values: () => names, space: 1, grid: { show: false } };
@@ -56,12 +58,14 @@ function draw(chart, series, box) {
   const isBars = chart.kind === "bars";
   const places = [...new Set(series.flatMap(({ points }) => [...points.keys()]))].sort((one, other) => one - other);
   const { axis, margin } = bottomAxis(chart, box.clientWidth);
-  const look = { stroke: "#7d8f9b", grid: { stroke: "#7d8f9b33", width: 1 }, ticks: { show: false } };
+  const look = { font: FONT, stroke: "#7d8f9b", grid: { stroke: "#7d8f9b33", width: 1 }, ticks: { show: false } };
   // To uPlot, null is a gap, and undefined is a place that belongs to another series.
   const absent = isBars ? null : undefined;
   const numberAt = (points, place) => (points.has(place) ? points.get(place) : absent);
+  const heights = series.flatMap(({ points }) => [...points.values()]).filter((value) => value !== null);
+  const { placeOf, labelOf } = scaleOf(isBars ? [0, ...heights] : heights);
   const data = series.map(({ points }) =>
-    places.map((place) => numberAt(points, place)).map((value) => value && Number(value)),
+    places.map((place) => numberAt(points, place)).map((value) => (isNumber(value) ? placeOf(value) : value)),
   );
   const options = {
     width: box.clientWidth,
@@ -74,7 +78,7 @@ function draw(chart, series, box) {
     cursor: { drag: { x: !isBars } },
     axes: [
       { ...look, ...axis },
-      { ...look, values: (_plot, ticks) => ticks.map(plain.format), size: (_plot, labels) => widthOf(labels) + 15 },
+      { ...look, values: (_plot, ticks) => ticks.map(labelOf), size: (_plot, labels) => widthOf(labels) + 15 },
     ],
     series: [
       {
@@ -106,6 +110,9 @@ export function showChart(columns, rows) {
   const box = byId("chart");
   if (chart.series.length) {
     shown = draw(chart, chart.series.slice(0, COLOURS.length), box);
+  }
+  if (chart.series.length && chart.rowsLeftOut) {
+    box.append(element("p", "", `The chart has no place for ${chart.rowsLeftOut} of the ${rows.length} rows.`));
   }
   if (chart.series.length > COLOURS.length) {
     box.append(element("p", "", `The chart shows the first ${COLOURS.length} of ${chart.series.length} series.`));

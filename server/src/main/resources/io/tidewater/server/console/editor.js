@@ -1,13 +1,16 @@
 // The SQL box. It runs one statement at a time, and repeats one that changes something only when asked to.
 
-import { isRefusal, post } from "./api.js";
+import { isRefusal, postOnce } from "./api.js";
 import { clearChart, showChart } from "./chart.js";
 import { byId, duration, table } from "./dom.js";
+import { setToken } from "./token.js";
 
 const MAX_SHOWN_ROWS = 1000;
 const COMMENTS = /--.*|\/\*[\s\S]*?\*\//g;
 const READS = /^[\s(]*(select|from|with|values|explain|describe|show)\b/i;
 const MAY_HAVE_RUN = ["TIMEOUT", "UNAVAILABLE", "INTERNAL"];
+
+const FORGOTTEN = Symbol("The page was cleared");
 
 let running;
 
@@ -16,7 +19,7 @@ let applied;
 
 function showWritten({ level, token }, text) {
   byId("query-status").textContent = `${text}, ${level}`;
-  byId("token").value = token;
+  setToken(token);
 }
 
 function show(answer, millis) {
@@ -62,6 +65,22 @@ function setRunning(controller) {
   byId("repeat").hidden = true;
 }
 
+function clearResult() {
+  clearChart();
+  for (const id of ["query-status", "query-error", "result"]) {
+    byId(id).replaceChildren();
+  }
+}
+
+/** Takes down the statement and its answer, also one that is still on its way. */
+export function forgetQuery() {
+  running?.abort(FORGOTTEN);
+  applied = undefined;
+  byId("repeat").hidden = true;
+  byId("sql").value = byId("sql").defaultValue;
+  clearResult();
+}
+
 export async function runQuery() {
   const sql = byId("sql").value;
   if (running) {
@@ -72,20 +91,21 @@ export async function runQuery() {
     return;
   }
   const changes = !READS.test(sql.replace(COMMENTS, " "));
-  setRunning(new AbortController());
-  clearChart();
-  byId("query-error").replaceChildren();
-  byId("result").replaceChildren();
+  const attempt = new AbortController();
+  setRunning(attempt);
+  clearResult();
   byId("query-status").textContent = "Running…";
   const start = performance.now();
   try {
-    await post("/v1/sql", { sql, timeout_ms: 300_000 }, running.signal).then(
+    await postOnce("/v1/sql", { sql, timeout_ms: 300_000 }, attempt.signal).then(
       (answer) => {
         applied = answer.token || !answer.columns.length ? sql.trim() : undefined;
         show(answer, performance.now() - start);
       },
       (error) => {
-        applied = showFailure(error, changes) ? sql.trim() : undefined;
+        if (attempt.signal.reason !== FORGOTTEN) {
+          applied = showFailure(error, changes) ? sql.trim() : undefined;
+        }
       },
     );
   } finally {

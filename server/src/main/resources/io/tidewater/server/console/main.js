@@ -1,9 +1,9 @@
 import { forgetKey, hasKey, poll, useKey } from "./api.js";
 import { byId } from "./dom.js";
-import { cancelQuery, repeatQuery, runQuery } from "./editor.js";
+import { cancelQuery, forgetQuery, repeatQuery, runQuery } from "./editor.js";
 import { showNodes } from "./nodes.js";
 import { drawLegend, showStages } from "./stages.js";
-import { refreshToken } from "./token.js";
+import { refreshToken, setToken, tokenChanged } from "./token.js";
 
 const REFRESH_MILLIS = 1000;
 
@@ -12,6 +12,14 @@ function clearFigures() {
   for (const id of ["summary", "nodes", "stages", "behind"]) {
     byId(id).replaceChildren();
   }
+}
+
+/** Nothing that one key was shown, or has typed, stays for the next. It needs no node. */
+function clearPage() {
+  forgetQuery();
+  setToken("");
+  clearFigures();
+  byId("table").replaceChildren();
 }
 
 async function refreshOverview() {
@@ -52,13 +60,20 @@ function onSubmit(id, action) {
 }
 
 onSubmit("sign-in", () => {
+  if (hasKey()) {
+    clearPage();
+  }
   useKey(byId("key").value);
   byId("key").value = "";
 });
 byId("sign-out").addEventListener("click", () => {
   forgetKey();
-  location.reload();
+  clearPage();
+  byId("sign-out").hidden = true;
+  byId("sign-in").hidden = false;
 });
+// The browser may keep a page that is left, and show it again after a sign-out.
+addEventListener("pagehide", () => hasKey() && clearPage());
 onSubmit("query", runQuery);
 byId("run-again").addEventListener("click", repeatQuery);
 byId("cancel").addEventListener("click", cancelQuery);
@@ -67,7 +82,7 @@ byId("sql").addEventListener("keydown", (event) => {
     runQuery();
   }
 });
-byId("token").addEventListener("input", refreshToken);
+byId("token").addEventListener("input", tokenChanged);
 byId("table").addEventListener("change", () => {
   byId("stages").replaceChildren();
   byId("behind").replaceChildren();

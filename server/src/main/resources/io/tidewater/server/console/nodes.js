@@ -6,7 +6,7 @@ function headroom(seconds) {
   if (seconds === null) {
     return null;
   }
-  return Number.isFinite(Number(seconds)) && seconds < 86_400 ? duration(seconds * 1000) : "not filling";
+  return Number.isFinite(Number(seconds)) && seconds < 86_400 ? duration(seconds * 1000) : "over 24 h";
 }
 
 /** The controller's word can be old, above all when it has no quorum, so a node is up only if it has just sent its figures. */

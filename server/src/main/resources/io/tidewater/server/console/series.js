@@ -2,13 +2,16 @@
 
 import { isNumber } from "./api.js";
 import { textOf } from "./dom.js";
+import { scaleOf } from "./scale.js";
 
 const MAX_BARS = 60;
 const MAX_ROWS = 20_000;
 
 /** A time without an offset is UTC, as everywhere in Tidewater, and not the browser's time. */
 function secondsOf(time) {
-  return Date.parse(/T[\d:.]+$/.test(time) ? `${time}Z` : time) / 1000;
+  const [fraction] = time.match(/\.\d+/) ?? [""];
+  const whole = time.replace(fraction, "");
+  return Date.parse(/T[\d:]+$/.test(whole) ? `${whole}Z` : whole) / 1000 + Number(fraction);
 }
 
 function numericColumns(columns, rows, from) {
@@ -35,7 +38,8 @@ function lines(columns, allRows, placeOf) {
     return { series: [] };
   }
   const values = numericColumns(columns, rows, firstValue);
-  const series = [...Map.groupBy(rows, (row) => textOf(row.slice(1, firstValue))).values()].flatMap((group) => {
+  const groups = [...Map.groupBy(rows, (row) => textOf(row.slice(1, firstValue))).values()];
+  const series = groups.flatMap((group) => {
     const names = group[0].slice(1, firstValue).map((name, index) => `${columns[index + 1].name} ${textOf(name)}`);
     return values.map((column) => ({
       label: [columns[column].name, ...names].join(", "),
@@ -45,7 +49,9 @@ function lines(columns, allRows, placeOf) {
       ]),
     }));
   });
-  return { series, labels: new Map(rows.map((row) => [placeOf(row), textOf(row[0])])) };
+  const drawn = groups.reduce((count, group) => count + new Set(group.map(placeOf)).size, 0);
+  const labels = new Map(rows.map((row) => [placeOf(row), textOf(row[0])]));
+  return { series, labels, rowsLeftOut: allRows.length - drawn };
 }
 
 /** Each row has a slot for each bar, and an empty one after them. */
@@ -66,7 +72,7 @@ function bars(columns, rows) {
 
 /**
  * Gives `kind`, the `labels` of the places along the bottom, and `series`, each with a `label` and its `points` by place.
- * There are no series if the result does not suit a chart.
+ * `rowsLeftOut` counts the rows that have no place, or none of their own. There are no series if the result does not suit a chart.
  */
 export function seriesOf(columns, rows) {
   if (rows.length < 2 || rows.length > MAX_ROWS) {
@@ -78,5 +84,7 @@ export function seriesOf(columns, rows) {
   if (rows.length <= MAX_BARS) {
     return { kind: "bars", ...bars(columns, rows) };
   }
-  return { kind: "numbers", ...lines(columns, rows, (row) => (isNumber(row[0]) ? Number(row[0]) : Number.NaN)) };
+  const { placeOf, labelOf } = scaleOf(rows.map((row) => row[0]).filter(isNumber));
+  const chart = lines(columns, rows, (row) => (isNumber(row[0]) ? placeOf(row[0]) : Number.NaN));
+  return { kind: "numbers", labelOf, ...chart };
 }

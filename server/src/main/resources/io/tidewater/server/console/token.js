@@ -14,6 +14,17 @@ function tableSteps({ table, stages }) {
   return element("div", "", ...Object.entries(stages).map(step), element("p", "", `in table ${table}`));
 }
 
+/** The old token's progress goes at once, so that it never passes for the new one's. */
+export function setToken(token) {
+  byId("token").value = token;
+  tokenChanged();
+}
+
+export function tokenChanged() {
+  byId("token-progress").replaceChildren();
+  refreshToken();
+}
+
 export async function refreshToken() {
   const token = byId("token").value.trim();
   const shown = token
