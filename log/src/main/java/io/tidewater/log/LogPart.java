@@ -29,6 +29,10 @@ public final class LogPart implements AutoCloseable {
     public static final List<Setting<?>> SETTINGS = LogSettings.ALL;
 
     private static final long CLOSE_DRAIN_MILLIS = 2_000;
+
+    /** With a node's own deadlines, this stays within the minute that the systemd unit allows. */
+    private static final long SLOW_LINK_MILLIS = 35_000;
+
     private static final long SUCCESSOR_MILLIS = 500;
     private static final long POLL_MILLIS = 5;
     private static final CompletableFuture<Empty> HANDLED = CompletableFuture.completedFuture(Empty.VALUE);
@@ -131,10 +135,19 @@ public final class LogPart implements AutoCloseable {
     /**
      * Prepares for a planned stop: takes no more writes, and waits until all that were accepted are on other nodes. It also
      * gives new leaders a moment to fence this one, which spares them the wait for its lease.
+     * It goes on past the deadline, for a limited time, while other replicas are there to take the rows.
      *
-     * @return false if the deadline came while accepted rows were on this node alone
+     * @return false if accepted rows are still on this node alone
      */
     public boolean drain(Deadline deadline) {
+        if (drainBy(deadline)) {
+            return true;
+        }
+        waitUntil(() -> node.drain() || !node.canHandOver(), Deadline.afterMillis(SLOW_LINK_MILLIS));
+        return drainBy(Deadline.afterMillis(SUCCESSOR_MILLIS));
+    }
+
+    private boolean drainBy(Deadline deadline) {
         boolean safe = waitUntil(node::drain, deadline);
         waitUntil(() -> !node.awaitsSuccessor() && node.drain(), deadline.atMostMillis(SUCCESSOR_MILLIS));
         return safe;
@@ -143,7 +156,7 @@ public final class LogPart implements AutoCloseable {
     /** Drains first, for a short while. */
     @Override
     public void close() {
-        drain(Deadline.afterMillis(CLOSE_DRAIN_MILLIS));
+        drainBy(Deadline.afterMillis(CLOSE_DRAIN_MILLIS));
         halt();
     }
 

@@ -143,10 +143,10 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                 out.writeBoolean(counts).writeInt(leases.size());
                 leases.forEach(lease -> out.writeLong(lease.holderRunId()).writeLong(lease.leftMillis()));
             }
-            case Fetch(long ticket, LogSummary log, LogMark target, long lastShelf) -> {
+            case Fetch(long ticket, LogSummary log, LogMark target, long lastShelf, boolean repeated) -> {
                 writeSummary(log, out.writeByte(11).writeLong(ticket));
                 writeMark(target, out);
-                out.writeLong(lastShelf);
+                out.writeLong(lastShelf).writeBoolean(repeated);
             }
             case Fetched(long ticket, boolean hasTarget) ->
                 out.writeByte(12).writeLong(ticket).writeBoolean(hasTarget);
@@ -171,7 +171,7 @@ public final class EnvelopeCodec implements Codec<Envelope> {
                         readMark(in),
                         in.readBoolean(),
                         readList(in, () -> new Item.Lease(in.readLong(), in.readLong())));
-            case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in), in.readLong());
+            case 11 -> new Fetch(in.readLong(), readSummary(in), readMark(in), in.readLong(), in.readBoolean());
             case 12 -> new Fetched(in.readLong(), in.readBoolean());
             case 13 -> new Item.Discard();
             case 14 -> new Item.Shelve(new ShelfCopy(in.readLong(), in.readLong(), in.readLong(), readBytes(in, view)));

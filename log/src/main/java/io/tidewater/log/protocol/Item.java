@@ -69,8 +69,14 @@ public record Item(PartitionId partition, int epoch, Body body) {
      */
     public record Lease(long holderRunId, long leftMillis) {}
 
-    /** New leader to the replica with the highest log: send what follows my log, towards {@code target}. {@code lastShelf} is the location of the last that has come, or 0. */
-    public record Fetch(long ticket, LogSummary log, LogMark target, long lastShelf) implements Body {}
+    /**
+     * New leader to the replica with the highest log: send what follows my log, towards {@code target}.
+     *
+     * @param lastShelf the location of the last that has come, or 0
+     * @param repeated whether this ticket was asked for before. Its answer is then empty, and follows the first on the same
+     *     line. So it shows that the first was lost, however slow the line is
+     */
+    public record Fetch(long ticket, LogSummary log, LogMark target, long lastShelf, boolean repeated) implements Body {}
 
     /** Comes before the items that answer a fetch. */
     public record Fetched(long ticket, boolean hasTarget) implements Body {}

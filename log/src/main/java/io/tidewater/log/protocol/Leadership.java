@@ -326,7 +326,11 @@ final class Leadership {
             publishLease();
             retiredMillis = local.now();
         }
-        return phase != Phase.RETIRING || !hasUnreplicated() || local.now() - retiredMillis >= Timing.HANDOVER_MILLIS;
+        long now = local.now();
+        return phase != Phase.RETIRING
+                || !hasUnreplicated()
+                || !hasQuorum(now)
+                || now - retiredMillis >= Timing.HANDOVER_MILLIS;
     }
 
     void stop() {

@@ -247,9 +247,16 @@ public final class LogNode {
     /** Takes no more writes, and says whether all that were accepted are safe on other nodes. */
     public boolean drain() {
         draining = true;
+        return partitions.all().stream().noneMatch(Partition::owesRows);
+    }
+
+    /** Whether each partition whose accepted rows may be here alone has a replica that could still take them. */
+    public boolean canHandOver() {
         return partitions.all().stream()
-                .noneMatch(partition ->
-                        partition.owesTail || (partition.leadership != null && partition.leadership.owesRows()));
+                .filter(Partition::owesRows)
+                .allMatch(partition -> partition.assignment().replicas().stream()
+                        .anyMatch(nodeId -> !nodeId.equals(local.nodeId())
+                                && leaders.link(nodeId).mayBeAliveSince(Long.MIN_VALUE, local.now())));
     }
 
     /** Whether a partition that has been assigned to another node has yet to be taken over from this one. */

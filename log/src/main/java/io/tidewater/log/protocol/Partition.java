@@ -158,6 +158,11 @@ final class Partition {
         return new Item.Fenced(replica.summary(), replica.mark(replica.durableNumber()), counts, leases);
     }
 
+    /** Whether it may hold the only copy of accepted rows. */
+    boolean owesRows() {
+        return owesTail || (leadership != null && leadership.owesRows());
+    }
+
     /** Tells this node's leadership to wind up. False while it is finishing writes, which a fence would leave uncertain. */
     boolean readyToYield(int epoch) {
         return leadership == null || leadership.epoch() >= epoch || leadership.retire();

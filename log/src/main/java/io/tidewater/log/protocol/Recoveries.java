@@ -100,6 +100,11 @@ final class Recoveries {
         return stateOf(nodeId).isRunning() && answersPings(nodeId);
     }
 
+    /** For a node that may hold the only copy of accepted rows, and whose link may be full of them. */
+    boolean mayBeAliveSince(String nodeId, long sinceMillis) {
+        return stateOf(nodeId).isRunning() && leaders.link(nodeId).mayBeAliveSince(sinceMillis, local.now());
+    }
+
     private boolean finish(Recovery recovery, long now) {
         boolean started = recovery.advance(now);
         if (started) {

@@ -33,6 +33,9 @@ final class Recovery {
     private static final long ASK_AGAIN_MILLIS = 40;
     private static final long FETCH_AGAIN_MILLIS = 1_000;
 
+    /** A predecessor's answer comes behind all the rows that it has sent here. Only a broken line takes this long. */
+    private static final long PREDECESSOR_MILLIS = 60_000;
+
     private enum Step {
         HAND_OVER,
         FENCE,
@@ -51,6 +54,7 @@ final class Recovery {
     private final Replica replica;
     private final @Nullable Assignment previous;
     private final @Nullable String predecessor;
+    private final long beganMillis;
     private final Map<String, Answer> answers = new TreeMap<>();
 
     private Step step = Step.HAND_OVER;
@@ -83,7 +87,8 @@ final class Recovery {
                 ? previous.leader()
                 : null;
         this.source = local.nodeId();
-        this.stepSinceMillis = local.now();
+        this.beganMillis = local.now();
+        this.stepSinceMillis = beganMillis;
     }
 
     boolean isOvertaken() {
@@ -208,12 +213,12 @@ final class Recovery {
         }
         if (predecessor == null
                 || answers.containsKey(predecessor)
-                || !recoveries.seemsAlive(predecessor)
-                || now - stepSinceMillis > Timing.HANDOVER_MILLIS + ASK_AGAIN_MILLIS) {
+                || !(recoveries.seemsAlive(predecessor) || recoveries.mayBeAliveSince(predecessor, beganMillis))
+                || now - stepSinceMillis > PREDECESSOR_MILLIS) {
             partition.raiseFence(assignment.epoch(), local.runId(), now);
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
-            askAtMillis = now + Timing.TICK_MILLIS / 2;
+            askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, Timing.TICK_MILLIS / 2, Timing.SILENCE_MILLIS / 4);
             ask(predecessor, new Item.Fence());
         }
     }
@@ -288,12 +293,13 @@ final class Recovery {
             answers.values()
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
-        } else if (source.equals(local.nodeId()) || !recoveries.answersPings(source)) {
+        } else if (source.equals(local.nodeId()) || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
             startOver(now);
         } else if (now >= askAtMillis) {
             askAtMillis = now + FETCH_AGAIN_MILLIS;
-            ticket = recoveries.nextTicket();
-            ask(source, new Item.Fetch(ticket, replica.summary(), target, lastShelf));
+            boolean repeated = ticket != 0;
+            ticket = repeated ? ticket : recoveries.nextTicket();
+            ask(source, new Item.Fetch(ticket, replica.summary(), target, lastShelf, repeated));
         }
     }
 

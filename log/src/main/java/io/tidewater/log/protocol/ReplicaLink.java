@@ -18,6 +18,9 @@ final class ReplicaLink {
     /** A reconnect also breaks the other parts' calls to the peer, so it is not repeated sooner than this. */
     private static final long RECONNECT_MILLIS = 10_000;
 
+    /** A stream that was only slow is given twice as long the next time, up to what a full window takes at 1 Mbit/s. */
+    private static final long MAX_STUCK_MILLIS = 400_000;
+
     /** A burst that the window takes longer than this to pass means that the follower is behind. */
     private static final long BEHIND_MILLIS = 500;
 
@@ -35,6 +38,7 @@ final class ReplicaLink {
     private long pingedMillis;
     private long answeredPingMillis = Long.MIN_VALUE;
     private long reconnectedMillis;
+    private long stuckMillis = RECONNECT_MILLIS;
     private long leaseUntilMillis = Long.MIN_VALUE;
     private float fill;
 
@@ -72,6 +76,11 @@ final class ReplicaLink {
 
     boolean isAlive(long nowMillis) {
         return !disconnected && nowMillis - heardMillis < Timing.SILENCE_MILLIS;
+    }
+
+    /** Whether it has answered after this time, and has not been silent for longer than a full link explains. */
+    boolean mayBeAliveSince(long sinceMillis, long nowMillis) {
+        return !disconnected && heardMillis > sinceMillis && nowMillis - heardMillis < Timing.CONGESTION_MILLIS;
     }
 
     long leaseUntilMillis() {
@@ -129,9 +138,12 @@ final class ReplicaLink {
             return;
         }
         boolean silent = nowMillis - heardMillis > Timing.SILENCE_MILLIS;
-        boolean stuck = silent || (waiting && nowMillis - progressMillis > RECONNECT_MILLIS);
-        if ((silent && reconnectedMillis <= heardMillis)
-                || (stuck && nowMillis - reconnectedMillis > RECONNECT_MILLIS)) {
+        if (nowMillis - reconnectedMillis > 2 * MAX_STUCK_MILLIS && !waiting) {
+            stuckMillis = RECONNECT_MILLIS;
+        }
+        boolean stuck = waiting && nowMillis - Math.max(progressMillis, reconnectedMillis) > stuckMillis;
+        if (silent ? reconnectedMillis <= heardMillis || nowMillis - reconnectedMillis > RECONNECT_MILLIS : stuck) {
+            stuckMillis = silent ? stuckMillis : Math.min(2 * stuckMillis, MAX_STUCK_MILLIS);
             reconnectedMillis = nowMillis;
             local.world().reconnect(nodeId);
         }

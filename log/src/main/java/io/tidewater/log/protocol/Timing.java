@@ -34,10 +34,13 @@ public final class Timing {
     /** Longer than a garbage collection or a busy machine holds up a healthy node. */
     static final long SILENCE_MILLIS = 1_000;
 
-    /** How long an outgoing leader may take to finish the writes that it has begun. */
-    static final long HANDOVER_MILLIS = 300;
+    /** How long an outgoing leader that has a quorum may take to finish the writes that it has begun. */
+    static final long HANDOVER_MILLIS = 5_000;
 
-    /** How long a recovery that could go on waits for a live replica, which may hold accepted rows. */
+    /** How long a recovery bears with a node that it needs, whose pings are late. A full link drops them. */
+    static final long CONGESTION_MILLIS = 5_000;
+
+    /** How long a recovery that could go on waits for a live follower, which may hold accepted rows. */
     static final long STRAGGLER_MILLIS = 2_000;
 
     private Timing() {}

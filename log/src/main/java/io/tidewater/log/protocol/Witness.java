@@ -47,7 +47,7 @@ final class Witness {
     private void fetch(Item item, Item.Fetch fetch, Replica replica) {
         boolean hasTarget = replica.isWhole() && replica.last().equals(fetch.target());
         add(item, new Item.Fetched(fetch.ticket(), hasTarget));
-        if (!hasTarget || roomBytes <= 0) {
+        if (!hasTarget || fetch.repeated() || roomBytes <= 0) {
             return;
         }
         long sent = replica.sharedWith(fetch.log());

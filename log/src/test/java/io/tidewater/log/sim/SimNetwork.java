@@ -1,5 +1,6 @@
 package io.tidewater.log.sim;
 
+import io.tidewater.log.protocol.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.log.protocol.Envelope;
@@ -19,6 +20,9 @@ public final class SimNetwork {
 
     /** What each line carries. */
     long bytesPerMilli = Long.MAX_VALUE;
+
+    /** Whether pings have a line of their own, which rows do not hold up. */
+    boolean pingsApart;
 
     private final Scheduler scheduler;
     private final Set<List<SimNode>> cuts = new HashSet<>();
@@ -67,7 +71,9 @@ public final class SimNetwork {
         if (late || scheduler.chance(faultRate)) {
             scheduler.after(scheduler.between(1, scheduler.oneOf(List.of(10, 200, 3_000))), deliver);
         }
-        if (!late) {
+        if (!late && pingsApart && (envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong)) {
+            scheduler.after(1, deliver);
+        } else if (!late) {
             if (frame.readableBytes() >= bytesPerMilli) {
                 long sendingMillis = frame.readableBytes() / bytesPerMilli;
                 lastArrival.compute(

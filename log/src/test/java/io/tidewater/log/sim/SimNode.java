@@ -21,6 +21,8 @@ import java.util.stream.Gatherers;
 public final class SimNode {
     public final SimDisk disk;
 
+    int reconnects;
+
     private final World world;
     private final Scheduler scheduler;
     private final String id;
@@ -174,7 +176,9 @@ public final class SimNode {
         }
 
         @Override
-        public void reconnect(String nodeId) {}
+        public void reconnect(String nodeId) {
+            reconnects++;
+        }
 
         @Override
         public void suspect(String nodeId) {

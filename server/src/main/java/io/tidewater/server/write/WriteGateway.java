@@ -43,7 +43,10 @@ public final class WriteGateway implements RowWriter {
     private static final long ANSWER_GRACE_MILLIS = 250;
 
     /** How long a replaced leader is given to answer a write that cannot be sent again. */
-    private static final long HANDOVER_MILLIS = 1_000;
+    private static final long HANDOVER_MILLIS = 6_000;
+
+    /** The same for one that is down. */
+    private static final long FAILOVER_MILLIS = 1_000;
 
     /** A leader that is unavailable and hints at no more than this is asked again, until the write's deadline. */
     static final long SHORT_HINT_MILLIS = 250;
@@ -271,6 +274,7 @@ public final class WriteGateway implements RowWriter {
         private final AtomicInteger uncertain = new AtomicInteger();
 
         private volatile @Nullable Problem lastProblem;
+        private String lastNodeId = "";
         private CompletableFuture<List<Integer>> lastAttempt = CompletableFuture.completedFuture(List.of());
 
         Forwarding(TableDefinition table, WriteRequest request, Deadline deadline) {
@@ -296,13 +300,16 @@ public final class WriteGateway implements RowWriter {
             if (!request.hasProducer() && uncertain.get() > 0) {
                 // A second attempt could write the rows twice. A leader that hands over in good order still answers the
                 // first.
+                Member replaced = cluster.state().members().get(lastNodeId);
+                boolean handsOver = replaced != null && replaced.state().isRunning();
                 return lastAttempt
                         .copy()
-                        .completeOnTimeout(List.of(), HANDOVER_MILLIS, TimeUnit.MILLISECONDS)
+                        .completeOnTimeout(List.of(), handsOver ? HANDOVER_MILLIS : FAILOVER_MILLIS, TimeUnit.MILLISECONDS)
                         .thenApply(rest -> uncertain.get() > 0 ? List.of() : rest);
             }
             uncertain.incrementAndGet();
             lastProblem = null;
+            lastNodeId = nodeId;
             ForwardedWrite timed = new ForwardedWrite(
                     table.name(), table.schema().version(), request.within(deadline.remainingMillis()));
             lastAttempt = node.peers()

@@ -1,0 +1,74 @@
+package io.tidewater.log.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Level;
+import io.tidewater.core.protocol.WriteAck;
+import io.tidewater.log.sim.Requests.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Planned moves over lines that take seconds for one record. */
+class SlowHandoverTest {
+    private static final int ROWS = 3_000;
+
+    private final Scene scene = new Scene(1);
+
+    @Test
+    void aRecordIsFetchedOnceHoweverLongThatTakes() {
+        scene.controller.failsOver = false;
+        scene.lake.seals = _ -> false;
+        scene.world.network.cut(scene.node(0), scene.node(2));
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        scene.write(write, Level.REPLICATED);
+        scene.node(0).kill();
+        slowDown(write, 4_000);
+        scene.controller.elect(0, "n2");
+
+        assertThat(scene.until(() -> scene.isServed(0))).isBetween(4_000L, 7_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 4_000, 8_000})
+    void anAcceptedBatchOutlivesTheMove(int sendingMillis) {
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(write, sendingMillis);
+        WriteAck ack = scene.write(write, Level.ACCEPTED).value();
+        scene.controller.elect(0, "n1");
+        scene.until(() -> scene.isServed(0));
+
+        assertThat(write.position).isEqualTo(ack.position());
+    }
+
+    @Test
+    void aWriteThatTakesOverHalfASecondIsStillAnswered() {
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(write, 550);
+        List<Reply<WriteAck>> replies = new ArrayList<>();
+        scene.requests.write(scene.node(0), write, 0, Level.REPLICATED, replies::add);
+        scene.scheduler.runFor(5);
+        scene.controller.elect(0, "n1");
+        scene.until(() -> !replies.isEmpty());
+
+        assertThat(replies.getFirst().problem()).isNull();
+    }
+
+    @Test
+    void aStreamThatIsOnlySlowIsGivenLongerEachTime() {
+        Write write = scene.world.promises.newWrite(0, "", 0, ROWS);
+        slowDown(write, 24_000);
+        scene.write(write, Level.ACCEPTED);
+        int before = scene.node(0).reconnects;
+        scene.scheduler.runFor(23_000);
+
+        assertThat(scene.node(0).reconnects - before).as("once to each follower").isEqualTo(2);
+    }
+
+    private void slowDown(Write write, int sendingMillis) {
+        scene.world.network.pingsApart = true;
+        scene.world.network.bytesPerMilli = Math.max(1, write.batch.sizeBytes() / sendingMillis);
+    }
+}
