@@ -205,7 +205,11 @@ class Producer:
             before, batch.may_be_written = batch.may_be_written, True
             try:
                 answer = self._transport.send(
-                    f"{self._path}/rows", attempt_seconds(seconds_left), batch.body, batch.content_type, query
+                    f"{self._path}/rows",
+                    attempt_seconds(seconds_left, batch.body),
+                    batch.body,
+                    batch.content_type,
+                    query,
                 )
             except TidewaterError as error:
                 batch.may_be_written = before or error.outcome != "not_written"

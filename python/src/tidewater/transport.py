@@ -24,6 +24,11 @@ _ANSWER_GRACE_SECONDS = 2.0
 _ATTEMPT_SECONDS = 5.0
 # While an answer is awaited, its node is asked this often whether it lives, and has this long to say so.
 _PROBE_SECONDS = 1.0
+# A probe may have to queue behind a large body.
+_MAX_PROBE_SECONDS = 5.0
+_CONNECT_SECONDS = 2.0
+# The times for a request grow with its body, as for a link this slow.
+_SLOW_BYTES_PER_SECOND = 100_000
 
 
 class Transport:
@@ -47,6 +52,7 @@ class Transport:
     ) -> urllib3.BaseHTTPResponse:
         """Makes one attempt. If it is repeatable, it ends as soon as its node is found frozen."""
         base = self._urls[self._current]
+        sending_seconds = min(max(seconds, 0), _sending_seconds(body))
 
         def request() -> urllib3.BaseHTTPResponse:
             return self._pool.request(
@@ -54,11 +60,17 @@ class Transport:
                 f"{base}{path}?{urlencode({**(query or {}), 'timeout_ms': max(1, round(seconds * 1000))})}",
                 body=body,
                 headers={**self._headers, "Content-Type": content_type},
-                timeout=urllib3.Timeout(connect=2.0, read=seconds + _ANSWER_GRACE_SECONDS),
+                # urllib3 sends the whole body within the connect timeout.
+                timeout=urllib3.Timeout(
+                    connect=_CONNECT_SECONDS + sending_seconds, read=seconds + _ANSWER_GRACE_SECONDS
+                ),
             )
 
         try:
-            response = self._while_alive(base, request) if repeatable and len(self._urls) > 1 else request()
+            if repeatable and len(self._urls) > 1:
+                response = self._while_alive(base, request, min(_PROBE_SECONDS + sending_seconds, _MAX_PROBE_SECONDS))
+            else:
+                response = request()
         except urllib3.exceptions.HTTPError as error:
             self._move_on(base)
             if error.args and isinstance(error.args[0], ssl.SSLCertVerificationError):
@@ -78,9 +90,9 @@ class Transport:
     def call(self, path: str, seconds: float, body: Mapping[str, object] | None = None) -> Any:
         """Makes a JSON call that is safe to repeat, until it succeeds or the time is up."""
         encoded = None if body is None else to_json(body)
-        return json.loads(retry(lambda left: self.send(path, attempt_seconds(left), encoded), seconds).data)
+        return json.loads(retry(lambda left: self.send(path, attempt_seconds(left, encoded), encoded), seconds).data)
 
-    def _while_alive(self, base: str, request: Callable[[], T]) -> T:
+    def _while_alive(self, base: str, request: Callable[[], T], probe_seconds: float) -> T:
         """Waits for a slow answer, but not for a node that answers nothing."""
         answer: Future[T] = Future()
 
@@ -94,7 +106,7 @@ class Transport:
         threading.Thread(target=run, daemon=True).start()
         while not wait([answer], _PROBE_SECONDS).done:
             try:
-                self._pool.request("GET", f"{base}/health", timeout=_PROBE_SECONDS)
+                self._pool.request("GET", f"{base}/health", timeout=probe_seconds)
             except urllib3.exceptions.TimeoutError as error:
                 if not answer.done():
                     # The probe's own error could pass for proof that the request was never sent.
@@ -109,8 +121,12 @@ class Transport:
             self._current = (self._current + 1) % len(self._urls)
 
 
-def attempt_seconds(seconds_left: float) -> float:
-    return min(seconds_left, _ATTEMPT_SECONDS)
+def attempt_seconds(seconds_left: float, body: bytes | None) -> float:
+    return min(seconds_left, _ATTEMPT_SECONDS + _sending_seconds(body))
+
+
+def _sending_seconds(body: bytes | None) -> float:
+    return len(body or b"") / _SLOW_BYTES_PER_SECOND
 
 
 def retry(

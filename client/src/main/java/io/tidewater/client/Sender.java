@@ -29,6 +29,9 @@ final class Sender implements Router.Follower {
     /** Long, since a replaced leader is found by asking, and repeating a write only adds to a slow leader's load. */
     private static final int ATTEMPT_MILLIS = 10_000;
 
+    /** An attempt has longer for a large batch, as on a link this slow. */
+    private static final int SLOW_BYTES_PER_MILLI = 100;
+
     /** The router names a dead leader's successor as soon as there is one, so this is only for a leader that comes back. */
     private static final int UNREACHABLE_MILLIS = 250;
 
@@ -173,6 +176,7 @@ final class Sender implements Router.Follower {
     }
 
     private void write(Step.Write write) {
+        int millis = ATTEMPT_MILLIS + write.batch().rows().sizeBytes() / SLOW_BYTES_PER_MILLI;
         WriteRequest request = new WriteRequest(
                 table.id(),
                 partition,
@@ -181,11 +185,12 @@ final class Sender implements Router.Follower {
                 window.hold().generation(),
                 window.hold().incarnation(),
                 write.level(),
-                ATTEMPT_MILLIS,
+                millis,
                 write.batch().rows());
         callLeader(
                 ClientProtocol.WRITE,
                 request,
+                millis,
                 ack -> window.onAck(write, ack, System.nanoTime()),
                 problem -> window.onFailure(write, problem, System.nanoTime()));
     }
@@ -194,11 +199,12 @@ final class Sender implements Router.Follower {
         callLeader(
                 ClientProtocol.WAIT,
                 new WaitRequest(List.of(confirm.accepted().token()), Level.REPLICATED.label(), ATTEMPT_MILLIS),
+                ATTEMPT_MILLIS,
                 _ -> window.onConfirmed(confirm, System.nanoTime()),
                 problem -> window.onFailure(confirm, problem, System.nanoTime()));
     }
 
-    private <Q, R> void callLeader(Method<Q, R> method, Q request, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
+    private <Q, R> void callLeader(Method<Q, R> method, Q request, int millis, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
         if (leader == null) {
             onFailure.accept(Problem.of(
                             ErrorCode.UNAVAILABLE,
@@ -210,7 +216,7 @@ final class Sender implements Router.Follower {
             onFailure.accept(Links.unreachable(leader).withRetryAfterMillis(UNREACHABLE_MILLIS));
             return;
         }
-        links.call(leader, method, request, ATTEMPT_MILLIS + Nodes.GRACE_MILLIS).handle((answer, failure) -> {
+        links.call(leader, method, request, (long) millis + Nodes.GRACE_MILLIS).handle((answer, failure) -> {
             if (failure == null) {
                 onAnswer.accept(answer);
             } else {
