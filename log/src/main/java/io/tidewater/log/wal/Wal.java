@@ -83,7 +83,7 @@ public final class Wal {
     public void replay(WalScan.Visitor visitor) {
         WalScan.run(disk, pool, this::adopt, visitor);
         for (Segment segment : segments) {
-            sizeBytes += segment.end;
+            sizeBytes += segment.capacity();
             incarnation = segment.header.incarnation();
             end = location(segment.number(), segment.end);
         }
@@ -98,8 +98,7 @@ public final class Wal {
 
     /** A restart ignores all that was written before the first entry of a new incarnation. */
     public void startIncarnation(long next) {
-        flush();
-        open = null;
+        closeSegment();
         incarnation = next;
     }
 
@@ -116,7 +115,7 @@ public final class Wal {
         if (file == null) {
             return false;
         }
-        flush();
+        closeSegment();
         Segment last = segments.peekLast();
         SegmentHeader header = new SegmentHeader(
                 last == null ? 1 : last.number() + 1, random.nextInt(), incarnation, last == null ? 0 : last.end);
@@ -241,6 +240,7 @@ public final class Wal {
         return unsyncedBytes;
     }
 
+    /** A closed segment counts with its whole file, since nothing else can use the rest of that. */
     public long sizeBytes() {
         return sizeBytes;
     }
@@ -254,7 +254,7 @@ public final class Wal {
     public void trimOldest() {
         Segment segment = segments.removeFirst();
         byNumber.remove(segment.number());
-        sizeBytes -= segment.end;
+        sizeBytes -= segment.capacity();
         pool.recycle(segment);
     }
 
@@ -289,6 +289,14 @@ public final class Wal {
                 failure.addSuppressed(alsoFailed);
             }
             throw failure;
+        }
+    }
+
+    private void closeSegment() {
+        flush();
+        if (open != null) {
+            sizeBytes += open.capacity() - open.end;
+            open = null;
         }
     }
 

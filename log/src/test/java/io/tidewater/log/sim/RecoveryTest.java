@@ -245,6 +245,20 @@ class RecoveryTest {
     }
 
     @Test
+    void restartsDoNotAddUpOnTheDisk() {
+        Scene scene = new Scene(1);
+        for (int restart = 0; restart < 40; restart++) {
+            scene.world.nodes.forEach(SimNode::kill);
+            scene.world.nodes.forEach(SimNode::start);
+            scene.settle();
+            scene.write(0, 1, Level.REPLICATED);
+            scene.scheduler.runFor(1_000);
+        }
+
+        assertThat(scene.node(0).disk.sizeBytes()).isLessThan(10L * scene.world.limits.segmentBytes());
+    }
+
+    @Test
     void writesAndWatermarksNeedNeitherControllerNorStore() {
         Scene scene = new Scene(1);
         scene.controller.hasQuorum = false;
