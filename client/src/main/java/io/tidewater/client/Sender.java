@@ -204,7 +204,8 @@ final class Sender implements Router.Follower {
                 problem -> window.onFailure(confirm, problem, System.nanoTime()));
     }
 
-    private <Q, R> void callLeader(Method<Q, R> method, Q request, int millis, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
+    private <Q, R> void callLeader(
+            Method<Q, R> method, Q request, int millis, Consumer<R> onAnswer, Consumer<Problem> onFailure) {
         if (leader == null) {
             onFailure.accept(Problem.of(
                             ErrorCode.UNAVAILABLE,

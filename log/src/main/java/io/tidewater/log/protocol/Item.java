@@ -76,7 +76,8 @@ public record Item(PartitionId partition, int epoch, Body body) {
      * @param repeated whether this ticket was asked for before. Its answer is then empty, and follows the first on the same
      *     line. So it shows that the first was lost, however slow the line is
      */
-    public record Fetch(long ticket, LogSummary log, LogMark target, long lastShelf, boolean repeated) implements Body {}
+    public record Fetch(long ticket, LogSummary log, LogMark target, long lastShelf, boolean repeated)
+            implements Body {}
 
     /** Comes before the items that answer a fetch. */
     public record Fetched(long ticket, boolean hasTarget) implements Body {}

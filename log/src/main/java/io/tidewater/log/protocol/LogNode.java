@@ -359,6 +359,11 @@ public final class LogNode {
 
     private void onAssignment(Partition partition, @Nullable Assignment previous) {
         Assignment assignment = partition.assignment();
+        if (previous != null
+                && !previous.replicas().contains(local.nodeId())
+                && !previous.activeReplicas().contains(local.nodeId())) {
+            partition.markNewcomer();
+        }
         partition.readyToYield(assignment.epoch());
         if (previous != null && previous.epoch() == assignment.epoch()) {
             if (partition.leadership != null) {

@@ -41,6 +41,8 @@ final class Partition {
 
     private final Set<Partition> behind;
     private boolean counts;
+    private boolean newcomer;
+    private boolean gaveUpLog;
     private int fence;
     private int servingEpoch;
     private long vouchedNumber;
@@ -65,9 +67,17 @@ final class Partition {
         return table.assignments.get(id().partition());
     }
 
-    /** Whether this replica is sure to hold all that it ever acknowledged, and so counts toward a recovery. */
+    /** Whether it has caught up, and so is sure to hold all that it ever acknowledged. */
     boolean counts() {
         return counts;
+    }
+
+    /**
+     * This run has seen an assignment without this node, so nothing rests on what it acknowledged before. It counts toward
+     * a recovery however little it has copied yet.
+     */
+    void markNewcomer() {
+        newcomer = true;
     }
 
     /** It has fsynced the whole log of a leader of this run's fence or later. */
@@ -83,6 +93,8 @@ final class Partition {
     /** Gives up the log for another, after which it has to catch up again. */
     void discard() {
         counts = false;
+        // A log that is not whole has acknowledged only what was committed without it.
+        gaveUpLog |= replica.isWhole();
         behind.add(this);
         catchUpTarget = Long.MAX_VALUE;
         replica.discard();
@@ -155,7 +167,9 @@ final class Partition {
         List<Item.Lease> leases = grants.stream()
                 .map(grant -> new Item.Lease(grant.holderRunId(), grant.untilMillis() - nowMillis))
                 .toList();
-        return new Item.Fenced(replica.summary(), replica.mark(replica.durableNumber()), counts, leases);
+        boolean intactNewcomer = newcomer && !gaveUpLog;
+        return new Item.Fenced(
+                replica.summary(), replica.mark(replica.durableNumber()), intactNewcomer || counts, leases);
     }
 
     /** Whether it may hold the only copy of accepted rows. */

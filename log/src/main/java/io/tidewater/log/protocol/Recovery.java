@@ -218,7 +218,8 @@ final class Recovery {
             partition.raiseFence(assignment.epoch(), local.runId(), now);
             enter(Step.FENCE, now);
         } else if (now >= askAtMillis) {
-            askAtMillis = now + Math.clamp((now - stepSinceMillis) / 4, Timing.TICK_MILLIS / 2, Timing.SILENCE_MILLIS / 4);
+            askAtMillis =
+                    now + Math.clamp((now - stepSinceMillis) / 4, Timing.TICK_MILLIS / 2, Timing.SILENCE_MILLIS / 4);
             ask(predecessor, new Item.Fence());
         }
     }
@@ -293,7 +294,8 @@ final class Recovery {
             answers.values()
                     .forEach(answer -> replica.learnDurable(answer.fenced().durable()));
             enter(catalogWanted ? Step.CATALOG : Step.START, now);
-        } else if (source.equals(local.nodeId()) || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
+        } else if (source.equals(local.nodeId())
+                || !(recoveries.answersPings(source) || recoveries.mayBeAliveSince(source, beganMillis))) {
             startOver(now);
         } else if (now >= askAtMillis) {
             askAtMillis = now + FETCH_AGAIN_MILLIS;

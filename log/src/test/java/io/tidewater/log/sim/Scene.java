@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** A settled simulated cluster of three nodes, for tests that script what happens. Node {@code p % 3} leads partition p. */
+/** A settled simulated cluster, as a rule of three nodes, for tests that script what happens. Node {@code p % 3} leads partition p. */
 final class Scene {
     static final long BUDGET_BYTES = 1 << 20;
 
@@ -34,9 +34,13 @@ final class Scene {
     }
 
     Scene(int partitions, long rolloverIndex, int messageBytes) {
+        this(3, partitions, rolloverIndex, messageBytes);
+    }
+
+    Scene(int nodes, int partitions, long rolloverIndex, int messageBytes) {
         Limits limits = new Limits(
                 BUDGET_BYTES, 1_000_000, 10, 1 << 20, 64 << 10, 1 << 20, 32 << 10, 100, messageBytes, rolloverIndex);
-        world = new World(scheduler, 3, partitions, limits, ModelController::new, ModelLake::new);
+        world = new World(scheduler, nodes, partitions, limits, ModelController::new, ModelLake::new);
         controller = (ModelController) world.control;
         lake = (ModelLake) world.lake;
         requests = new Requests(world);

@@ -1,10 +1,10 @@
 package io.tidewater.log.sim;
 
-import io.tidewater.log.protocol.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.log.protocol.Envelope;
 import io.tidewater.log.protocol.EnvelopeCodec;
+import io.tidewater.log.protocol.Message;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +71,9 @@ public final class SimNetwork {
         if (late || scheduler.chance(faultRate)) {
             scheduler.after(scheduler.between(1, scheduler.oneOf(List.of(10, 200, 3_000))), deliver);
         }
-        if (!late && pingsApart && (envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong)) {
+        if (!late
+                && pingsApart
+                && (envelope.message() instanceof Message.Ping || envelope.message() instanceof Message.Pong)) {
             scheduler.after(1, deliver);
         } else if (!late) {
             if (frame.readableBytes() >= bytesPerMilli) {

@@ -64,7 +64,9 @@ class SlowHandoverTest {
         int before = scene.node(0).reconnects;
         scene.scheduler.runFor(23_000);
 
-        assertThat(scene.node(0).reconnects - before).as("once to each follower").isEqualTo(2);
+        assertThat(scene.node(0).reconnects - before)
+                .as("once to each follower")
+                .isEqualTo(2);
     }
 
     private void slowDown(Write write, int sendingMillis) {

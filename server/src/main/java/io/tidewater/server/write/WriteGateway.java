@@ -304,7 +304,8 @@ public final class WriteGateway implements RowWriter {
                 boolean handsOver = replaced != null && replaced.state().isRunning();
                 return lastAttempt
                         .copy()
-                        .completeOnTimeout(List.of(), handsOver ? HANDOVER_MILLIS : FAILOVER_MILLIS, TimeUnit.MILLISECONDS)
+                        .completeOnTimeout(
+                                List.of(), handsOver ? HANDOVER_MILLIS : FAILOVER_MILLIS, TimeUnit.MILLISECONDS)
                         .thenApply(rest -> uncertain.get() > 0 ? List.of() : rest);
             }
             uncertain.incrementAndGet();
