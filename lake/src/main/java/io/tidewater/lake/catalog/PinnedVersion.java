@@ -8,6 +8,7 @@ import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.TableVersion;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,6 +59,11 @@ public final class PinnedVersion implements TableVersion {
     @Override
     public Floors floors() {
         return root().removed();
+    }
+
+    @Override
+    public @Nullable Floors floorsUnder(TableDefinition table) {
+        return root().floorsUnder(table);
     }
 
     @Override

@@ -35,12 +35,15 @@ public sealed interface Change {
     record Define(TableDefinition table) implements Change {}
 
     /**
-     * Sets a retention floor for the rows that an earlier version holds.
+     * Proposes a retention floor for the rows that an earlier version holds.
      *
      * @param through the boundary of version {@code basis}
      * @param retentionMillis from which the floor was worked out. It is refused if the table has another by now
      */
-    record SetFloor(long micros, long[] through, long basis, long retentionMillis) implements Change {}
+    record ProposeFloor(long micros, long[] through, long basis, long retentionMillis) implements Change {}
+
+    /** Lets rows be removed under the proposed floor, which the controller has put in force. */
+    record AdoptFloor(long number) implements Change {}
 
     /** Removes files whose rows all lie under a retention floor. */
     record Expire(List<FileEntry> files) implements Change {}

@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Judges changes against one version and works out the next. It does no I/O of its own and reads no clock. */
 public final class CommitPlan {
@@ -51,6 +51,7 @@ public final class CommitPlan {
     private final List<byte[]> deltas = new ArrayList<>();
 
     private TableDefinition table;
+    private Root.@Nullable Proposal proposal;
 
     private long condemnedBelow;
     private boolean addsRows;
@@ -67,6 +68,7 @@ public final class CommitPlan {
         this.stateFiles = new ArrayList<>(base.stateFiles());
         this.table = base.table();
         this.floors = new ArrayList<>(base.floors());
+        this.proposal = base.proposal();
         this.condemnedBelow = base.condemnedBelow();
         this.changed = base.version() == 0;
     }
@@ -77,7 +79,8 @@ public final class CommitPlan {
             case Change.Append append -> append(append);
             case Change.Replace replace -> replace(replace);
             case Change.Define(TableDefinition next) -> define(next);
-            case Change.SetFloor floor -> setFloor(floor);
+            case Change.ProposeFloor floor -> proposeFloor(floor);
+            case Change.AdoptFloor(long number) -> adoptFloor(number);
             case Change.Expire(List<FileEntry> files) -> !floors.isEmpty() && layout.remove(files);
             case Change.Fold fold -> fold(fold);
             case Change.Condemn(long belowVersion) -> condemn(belowVersion);
@@ -141,20 +144,35 @@ public final class CommitPlan {
             // Brings the bounds of a widened column to its new type.
             layout.rewriteSmall();
         }
+        if (proposal != null && !proposal.isInForceUnder(next) && next.retentionMillis() != table.retentionMillis()) {
+            proposal = null;
+        }
         table = next;
         return true;
     }
 
-    private boolean setFloor(Change.SetFloor change) {
-        Root.Floor floor = new Root.Floor(change.micros(), change.through(), change.basis(), version);
-        Predicate<Root.Floor> replaced = old -> floor.rows().includes(old.rows());
-        if (change.retentionMillis() != table.retentionMillis()
-                || floors.stream().anyMatch(old -> old.rows().includes(floor.rows()))
-                || floors.stream().filter(replaced.negate()).count() >= Floors.MAX_COUNT) {
+    /** Once a floor is due, the proposal is the one that the controller may put in force, so no other can take its place. */
+    private boolean proposeFloor(Change.ProposeFloor change) {
+        Floors.Floor floor = new Floors.Floor(change.micros(), change.through());
+        if (proposal != null
+                || table.floorIsDue()
+                || change.retentionMillis() != table.retentionMillis()
+                || floors.stream().anyMatch(old -> old.rows().includes(floor))
+                || floors.stream().filter(old -> !floor.includes(old.rows())).count() >= Floors.MAX_COUNT) {
             return false;
         }
-        floors.removeIf(replaced);
+        proposal = new Root.Proposal(table.floorCount() + 1, change.micros(), change.through(), change.basis());
+        return true;
+    }
+
+    private boolean adoptFloor(long number) {
+        if (proposal == null || proposal.number() != number || !proposal.isInForceUnder(table)) {
+            return false;
+        }
+        Root.Floor floor = new Root.Floor(proposal.micros(), proposal.through(), proposal.basis(), version);
+        floors.removeIf(old -> floor.rows().includes(old.rows()));
         floors.add(floor);
+        proposal = null;
         return true;
     }
 
@@ -218,6 +236,7 @@ public final class CommitPlan {
                 manifests,
                 stateFiles,
                 floors,
+                proposal,
                 condemnedBelow,
                 History.keep(base.kept(), snapshot, settings.snapshotRetentionMillis()),
                 History.landmarks(base.landmarks(), commit));

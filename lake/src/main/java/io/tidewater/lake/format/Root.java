@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a table. Iceberg's metadata and manifest list are rendered from it, and never read back.
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  * @param recordNumbers by partition, the record number of its durable end
  * @param stateFiles folded in order, they give every partition's state
  * @param floors oldest first
+ * @param proposal the next floor. Nothing is removed under it yet, though reads apply it once the definition counts it
  * @param condemnedBelow no later commit adds an object whose basis is below this
  * @param kept the long-lived snapshots, oldest first
  * @param landmarks earlier versions whose roots are kept for their boundaries, oldest first
@@ -33,6 +35,7 @@ public record Root(
         @JsonAlias("floor") @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
         List<Floor> floors,
 
+        @Nullable Proposal proposal,
         long condemnedBelow,
         List<Snapshot> kept,
         List<CommitId> landmarks) {
@@ -47,6 +50,13 @@ public record Root(
     public record Floor(long micros, long[] through, long basis, long version) {
         public Floors.Floor rows() {
             return new Floors.Floor(micros, through);
+        }
+    }
+
+    /** @param number the {@link TableDefinition#floorCount} from which it is in force */
+    public record Proposal(long number, long micros, long[] through, long basis) {
+        public boolean isInForceUnder(TableDefinition table) {
+            return number <= table.floorCount();
         }
     }
 
@@ -70,6 +80,7 @@ public record Root(
                 List.of(),
                 List.of(),
                 List.of(),
+                null,
                 0,
                 List.of(),
                 List.of());
@@ -94,6 +105,16 @@ public record Root(
                 : new Floors(floors.stream().map(Floor::rows).toList());
     }
 
+    /** The floors of a new cut under a definition that the controller has published, or null if this version is too old to tell. */
+    public @Nullable Floors floorsUnder(TableDefinition published) {
+        if (table.floorCount() < published.floorCount()) {
+            return null;
+        }
+        return proposal != null && proposal.isInForceUnder(published)
+                ? removed().plus(Floors.of(proposal.micros(), proposal.through()))
+                : removed();
+    }
+
     public LogMark end(int partition) {
         return new LogMark(recordNumbers[partition], boundary[partition]);
     }
@@ -104,7 +125,17 @@ public record Root(
 
     public Root withManifests(List<ManifestRef> others) {
         return new Root(
-                table, snapshot, boundary, recordNumbers, others, stateFiles, floors, condemnedBelow, kept, landmarks);
+                table,
+                snapshot,
+                boundary,
+                recordNumbers,
+                others,
+                stateFiles,
+                floors,
+                proposal,
+                condemnedBelow,
+                kept,
+                landmarks);
     }
 
     /** The same version under another name, with copies of its manifests, and without the earlier long-lived snapshots. */
@@ -118,6 +149,7 @@ public record Root(
                 copies,
                 stateFiles,
                 floors,
+                proposal,
                 condemnedBelow,
                 List.of(renamed),
                 landmarks);

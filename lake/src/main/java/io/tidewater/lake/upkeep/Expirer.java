@@ -34,7 +34,7 @@ final class Expirer {
     }
 
     /**
-     * Sets a floor if one is due and removes the files under the floors. Returns those that must be rewritten.
+     * Proposes a floor if one is needed, and removes the files under the floors. Returns those that must be rewritten.
      *
      * @param busy the files that merges read, to which it adds those that none may take
      */
@@ -54,14 +54,14 @@ final class Expirer {
             expired.forEach(entry -> busy.add(entry.key()));
         }
         List<FileEntry> old = needs.getOrDefault(Need.FLOOR, List.of());
-        if (!old.isEmpty() && setFloor(root, time, old)) {
+        if (!old.isEmpty() && (FloorStep.isUnderWay(root) || proposeFloor(root, time, old))) {
             old.forEach(entry -> busy.add(entry.key()));
         }
         return needs.getOrDefault(Need.REWRITE, List.of());
     }
 
     /** The clocks are read after the version was chosen, so a floor covers no row that was written after a wrong reading. */
-    private boolean setFloor(Root root, Column time, List<FileEntry> old) {
+    private boolean proposeFloor(Root root, Column time, List<FileEntry> old) {
         Retention agreed = retention(root, time, Clocks.agreedMillis(duty.node().peers(), duty.cluster()));
         if (old.stream().noneMatch(entry -> agreed.needOf(entry) == Need.FLOOR)) {
             return false;

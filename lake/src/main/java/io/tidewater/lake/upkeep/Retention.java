@@ -54,8 +54,8 @@ record Retention(Root root, Column time, long targetMicros) {
         return answers.stream().sorted(Comparator.reverseOrder()).toList().get(asked / 2);
     }
 
-    Change.SetFloor newFloor() {
-        return new Change.SetFloor(
+    Change.ProposeFloor newFloor() {
+        return new Change.ProposeFloor(
                 targetMicros, root.boundary(), root.version(), root.table().retentionMillis());
     }
 

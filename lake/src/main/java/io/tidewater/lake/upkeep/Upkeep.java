@@ -4,6 +4,7 @@ package io.tidewater.lake.upkeep;
 public final class Upkeep implements AutoCloseable {
     private final Garbage garbage;
     private final Compactor compactor;
+    private final FloorKeeper floors;
     private final Checkpointer checkpointer;
     private final Collector collector;
     private final Sweeper sweeper;
@@ -12,6 +13,7 @@ public final class Upkeep implements AutoCloseable {
     public Upkeep(CommitterTerm duty, Garbage garbage) {
         this.garbage = garbage;
         this.compactor = new Compactor(duty);
+        this.floors = new FloorKeeper(duty);
         this.checkpointer = new Checkpointer(duty);
         this.collector = new Collector(duty, garbage);
         this.sweeper = new Sweeper(duty, garbage, compactor::oldestBasis);
@@ -19,6 +21,7 @@ public final class Upkeep implements AutoCloseable {
 
     public void onVersion() {
         compactor.onVersion();
+        floors.onVersion();
         checkpointer.onVersion();
     }
 
@@ -33,6 +36,7 @@ public final class Upkeep implements AutoCloseable {
     @Override
     public void close() {
         compactor.close();
+        floors.close();
         checkpointer.close();
         collector.close();
         sweeper.close();

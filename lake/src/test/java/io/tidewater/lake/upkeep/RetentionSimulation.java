@@ -30,13 +30,16 @@ import java.util.stream.Collectors;
 /**
  * One table's commits under changes of retention, backfills, merges and jumps of three clocks, drawn from a seed. The
  * decisions of {@link Retention} and {@link CommitPlan} are the real ones, and reach the catalog late and out of order.
+ * Readers hear of the catalog and of the definition separately, and as late as their leases allow.
  */
 final class RetentionSimulation {
     enum Bug {
         NONE,
         FLOOR_WITHOUT_END,
         ONE_CLOCK,
-        FLOOR_OUTLIVES_ITS_RETENTION
+        FLOOR_OUTLIVES_ITS_RETENTION,
+        ANNOUNCEMENT_NOT_SETTLED,
+        READER_GOES_BY_ITS_CATALOG
     }
 
     private static final long DAY_MILLIS = Tables.DAY / 1_000;
@@ -44,6 +47,13 @@ final class RetentionSimulation {
     private static final LakeSettings SETTINGS = Tables.settings();
 
     private record Read(long[] positions, Floors floors, Set<Row> rows) {}
+
+    /** What one node has heard. Without a lease it answers nothing. */
+    private final class Reader {
+        Root catalog = root;
+        TableDefinition table = published;
+        boolean hasLease = true;
+    }
 
     private final Random random;
     private final Bug bug;
@@ -59,6 +69,17 @@ final class RetentionSimulation {
 
     private Root root = Root.beforeFirst(Tables.readings(PARTITIONS, 10 * DAY_MILLIS));
     private long nowMillis = 1_000 * DAY_MILLIS;
+
+    /** The catalog gets each definition first. */
+    private TableDefinition published = root.table();
+
+    private final List<Reader> readers = List.of(new Reader(), new Reader());
+
+    /** What a deposed committer may still be going by. */
+    private Root earlierRoot = root;
+
+    /** The floors of all reads so far. */
+    private Floors seen = Floors.NONE;
 
     RetentionSimulation(long seed, Bug bug) {
         this.random = new Random(seed);
@@ -79,12 +100,23 @@ final class RetentionSimulation {
                 default -> commitOne();
             }
             check();
+            for (int event = 0; event < 3; event++) {
+                switch (random.nextInt(6)) {
+                    case 0 -> published = root.table();
+                    case 1 -> hear(readers.get(random.nextInt(readers.size())));
+                    case 2 -> earlierRoot = root;
+                    default -> stepFloor(random.nextInt(4) == 0 ? earlierRoot : root);
+                }
+                check();
+            }
         }
         Arrays.fill(aheadMillis, 0);
         setRetention(10);
         for (int round = 0; round < 4; round++) {
             decide();
-            while (!underWay.isEmpty()) {
+            while (!underWay.isEmpty() || FloorStep.isUnderWay(root)) {
+                published = root.table();
+                stepFloor(root);
                 commitOne();
                 check();
             }
@@ -108,8 +140,33 @@ final class RetentionSimulation {
         commit(Tables.append(List.of(new PartitionState(partition, from, to, new long[0], List.of())), file(rows, 0)));
     }
 
+    private void hear(Reader reader) {
+        if (random.nextBoolean()) {
+            reader.catalog = root;
+        } else {
+            reader.table = published;
+            reader.hasLease = true;
+        }
+    }
+
+    private void stepFloor(Root known) {
+        FloorStep step = FloorStep.next(known, published);
+        if (step == FloorStep.ADOPT) {
+            underWay.add(new Change.AdoptFloor(known.table().floorCount()));
+        } else if (step != FloorStep.NONE
+                && step != FloorStep.WAIT
+                && root.table().equals(published)) {
+            if (step == FloorStep.ENFORCE && bug != Bug.ANNOUNCEMENT_NOT_SETTLED) {
+                readers.forEach(reader -> reader.hasLease &= reader.table.equals(published));
+            }
+            commit(new Change.Define(step.appliedTo(published)));
+        }
+    }
+
+    /** The controller makes one edit at a time, so it first publishes the last. */
     private void setRetention(int days) {
         TableDefinition old = root.table();
+        published = old;
         commit(new Change.Define(new TableDefinition(
                 old.id(),
                 old.name(),
@@ -120,7 +177,11 @@ final class RetentionSimulation {
                 old.keyFieldId(),
                 days * DAY_MILLIS,
                 List.of(),
-                List.of())));
+                List.of(),
+                List.of(),
+                old.floorCount(),
+                old.floorIsDue(),
+                null)));
     }
 
     private void decide() {
@@ -168,18 +229,14 @@ final class RetentionSimulation {
             return;
         }
         Change change = underWay.remove(random.nextInt(underWay.size()));
-        if (change instanceof Change.SetFloor(long micros, long[] through, long basis, long retentionMillis)) {
-            change = new Change.SetFloor(
+        if (change instanceof Change.ProposeFloor(long micros, long[] through, long basis, long retentionMillis)) {
+            change = new Change.ProposeFloor(
                     micros,
                     bug == Bug.FLOOR_WITHOUT_END ? new long[] {Long.MAX_VALUE, Long.MAX_VALUE} : through,
                     basis,
                     bug == Bug.FLOOR_OUTLIVES_ITS_RETENTION ? root.table().retentionMillis() : retentionMillis);
         }
-        Floors before = root.removed();
         commit(change);
-        if (root.table().retentionMillis() == 0) {
-            assertThat(root.removed()).as("no floor is set without retention").isEqualTo(before);
-        }
     }
 
     private void commit(Change change) {
@@ -187,7 +244,13 @@ final class RetentionSimulation {
         if (plan.offer(change)) {
             CommitPlan.Prepared prepared = plan.prepare(random.nextLong(), nowMillis, key -> key);
             manifests.putAll(prepared.manifests());
+            Root before = root;
             root = prepared.root();
+            if (root.table().retentionMillis() == 0) {
+                assertThat(root.floorsUnder(root.table()))
+                        .as("no floor is set without retention")
+                        .isEqualTo(before.floorsUnder(before.table()));
+            }
         }
     }
 
@@ -218,12 +281,31 @@ final class RetentionSimulation {
         return seen;
     }
 
+    private void checkReaders() {
+        for (Reader reader : readers) {
+            Floors floors = bug == Bug.READER_GOES_BY_ITS_CATALOG
+                    ? reader.catalog.removed()
+                    : reader.catalog.floorsUnder(reader.table.floorIsDue() ? published : reader.table);
+            if (reader.hasLease && floors != null) {
+                assertThat(floors.plus(seen))
+                        .as("no reader has a row that an earlier one lacked")
+                        .isEqualTo(floors);
+                assertThat(written)
+                        .as("no row goes before its age")
+                        .allMatch(row -> aged.contains(row)
+                                || !floors.removes(row.partition(), row.position(), row.timeMicros()));
+                seen = floors;
+            }
+        }
+    }
+
     private void check() {
         long retentionMillis = root.table().retentionMillis();
         long majorityMillis = nowMillis + Arrays.stream(aheadMillis).sorted().toArray()[1];
         written.stream()
                 .filter(row -> retentionMillis > 0 && row.timeMicros() < (majorityMillis - retentionMillis) * 1_000)
                 .forEach(aged::add);
+        checkReaders();
         Read now = new Read(root.boundary(), root.removed(), read(root.boundary(), root.removed()));
         assertThat(written)
                 .as("no row goes before its age")

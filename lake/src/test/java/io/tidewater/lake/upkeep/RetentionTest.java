@@ -30,7 +30,9 @@ class RetentionTest {
     @CsvSource({
         "FLOOR_WITHOUT_END, no row goes before its age",
         "ONE_CLOCK, no row goes before its age",
-        "FLOOR_OUTLIVES_ITS_RETENTION, no floor is set without retention"
+        "FLOOR_OUTLIVES_ITS_RETENTION, no floor is set without retention",
+        "ANNOUNCEMENT_NOT_SETTLED, no reader has a row that an earlier one lacked",
+        "READER_GOES_BY_ITS_CATALOG, no reader has a row that an earlier one lacked"
     })
     void aPlantedBugIsCaught(Bug bug, String rule) {
         assertThat(LongStream.range(0, SEEDS)
@@ -44,18 +46,29 @@ class RetentionTest {
         try (LoneTable table = new LoneTable(Tables.readings(1, 1_000), new FaultyStore())) {
             for (int count = 0; count <= Floors.MAX_COUNT; count++) {
                 table.append(Tables.file(1, 0, 1, 0, 0));
-                table.commit(new Change.SetFloor(
-                        Tables.DAY - count,
-                        table.root().boundary(),
-                        table.root().version(),
-                        1_000));
+                setFloor(
+                        table,
+                        new Change.ProposeFloor(
+                                Tables.DAY - count,
+                                table.root().boundary(),
+                                table.root().version(),
+                                1_000));
             }
             assertThat(table.root().floors()).hasSize(Floors.MAX_COUNT);
             assertThat(Retention.targetMicros(table.root(), 5_000)).isEqualTo(Floors.NO_TIME);
             long target = Retention.targetMicros(table.root(), 2 * Tables.DAY / 1_000);
-            table.commit(new Retention(table.root(), Tables.TIME, target).newFloor());
+            setFloor(table, new Retention(table.root(), Tables.TIME, target).newFloor());
             assertThat(table.root().removed())
                     .isEqualTo(Floors.of(target, table.root().boundary()));
+        }
+    }
+
+    private static void setFloor(LoneTable table, Change.ProposeFloor floor) {
+        table.commit(floor);
+        if (table.root().proposal() != null) {
+            table.commit(
+                    new Change.Define(FloorStep.ENFORCE.appliedTo(table.root().table())));
+            table.commit(new Change.AdoptFloor(table.root().table().floorCount()));
         }
     }
 

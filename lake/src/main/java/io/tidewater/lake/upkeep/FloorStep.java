@@ -1,0 +1,50 @@
+package io.tidewater.lake.upkeep;
+
+import io.tidewater.lake.format.Root;
+import io.tidewater.spi.table.TableDefinition;
+
+/**
+ * What brings a proposed retention floor into force at one moment for all nodes. It does no I/O.
+ *
+ * <pre>
+ * proposed --ANNOUNCE--> due --ENFORCE--> in force --ADOPT--> rows may leave the files
+ * </pre>
+ *
+ * <p>While a floor is due, a read asks the controller whether it is in force. It is enforced only once every node that holds a
+ * lease knows that it is due, so no read that starts afterwards goes without it.
+ */
+enum FloorStep {
+    NONE,
+    /** The catalog and the controller are at different revisions of the definition. */
+    WAIT,
+    ANNOUNCE,
+    /** Only once the announcement has settled. */
+    ENFORCE,
+    /** A change of retention has taken the proposal away. */
+    WITHDRAW,
+    ADOPT;
+
+    static boolean isUnderWay(Root root) {
+        return root.proposal() != null || root.table().floorIsDue();
+    }
+
+    /** The catalog gets a definition before the controller publishes it, so only the published one puts a floor in force. */
+    static FloorStep next(Root root, TableDefinition published) {
+        Root.Proposal proposal = root.proposal();
+        if (!isUnderWay(root)) {
+            return NONE;
+        }
+        if (root.table().revision() != published.revision()) {
+            return WAIT;
+        }
+        if (proposal == null) {
+            return WITHDRAW;
+        }
+        return proposal.isInForceUnder(published) ? ADOPT : published.floorIsDue() ? ENFORCE : ANNOUNCE;
+    }
+
+    /** The next revision, for a step that changes the definition. */
+    TableDefinition appliedTo(TableDefinition table) {
+        return table.withFloors(table.floorCount() + (this == ENFORCE ? 1 : 0), this == ANNOUNCE);
+    }
+}
