@@ -1,13 +1,14 @@
 package io.tidewater.cli;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.cli.api.Api;
+import io.tidewater.cli.api.Http;
 import io.tidewater.core.schema.Identifiers;
 import java.io.IOException;
+import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,12 +23,6 @@ import picocli.CommandLine.Parameters;
         })
 final class FollowCommand extends Subcommand {
     private static final long TIMEOUT_MILLIS = 60_000;
-
-    /** It keeps every digit. */
-    private static final JsonMapper EXACT = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build();
 
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
     private String table;
@@ -56,11 +51,15 @@ final class FollowCommand extends Subcommand {
                 .put("follow", level)
                 .put("since", since);
         for (long left = lines; left > 0; ) {
-            JsonNode answer =
-                    EXACT.readTree(api.postForStream("/v1/sql", request).body());
+            String text;
+            try (InputStream body = api.postForStream("/v1/sql", request).body()) {
+                text = new String(body.readAllBytes(), UTF_8);
+            }
+            JsonNode answer = Http.JSON.readTree(text);
             request.set("since", answer.get("cut"));
             if (!answer.path("rows").isEmpty()) {
-                out().println(answer);
+                // The node's own text, so that every value keeps its spelling. JSON has no line break within a value.
+                out().println(text.replace("\n", ""));
                 left--;
             }
         }

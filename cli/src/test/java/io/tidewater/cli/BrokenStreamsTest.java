@@ -27,13 +27,14 @@ class BrokenStreamsTest {
     private static final String ANSWER = "{\"columns\": [{\"name\": \"n\"}], \"rows\": [[1]], \"cut\": \"c\"}";
 
     private HttpServer node;
+    private volatile String answer = ANSWER;
     private volatile boolean freezes;
 
     @BeforeEach
     void start() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/health", exchange -> send(exchange, "{\"status\": \"serving\"}", true));
-        node.createContext("/v1/sql", exchange -> send(exchange, freezes ? ANSWER.substring(0, 40) : ANSWER, !freezes));
+        node.createContext("/v1/sql", exchange -> send(exchange, freezes ? answer.substring(0, 40) : answer, !freezes));
         node.start();
     }
 
@@ -69,6 +70,16 @@ class BrokenStreamsTest {
 
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(result.err()).contains("not the whole result");
+    }
+
+    @Test
+    void followPrintsAnyValueAsTheNodeSpelledIt() {
+        answer = ANSWER.replace("[[1]]", "[[-0.0, 1.50, \"%s\"]]".formatted("x".repeat(21_000_000)));
+
+        TestCluster.Result result = TestCluster.run("follow", "t", "--lines=1", url());
+
+        assertThat(result.err()).isEmpty();
+        assertThat(result.out().strip().equals(answer)).isTrue();
     }
 
     private String url() {

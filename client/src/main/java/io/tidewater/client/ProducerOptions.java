@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.WriteRequest;
 import java.time.Duration;
 
@@ -24,6 +25,9 @@ public record ProducerOptions(
         if (id.isEmpty() || id.getBytes(UTF_8).length > WriteRequest.MAX_PRODUCER_BYTES) {
             throw new IllegalArgumentException(
                     "A producer ID takes 1 to %d bytes".formatted(WriteRequest.MAX_PRODUCER_BYTES));
+        }
+        if (!Utf8.canEncode(id)) {
+            throw new IllegalArgumentException("A producer ID has half of a surrogate pair");
         }
         if (batchBytes < 1 || batchBytes > ColumnBatch.MAX_WRITE_BYTES / 2) {
             throw new IllegalArgumentException(

@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.core.Level;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.Utf8;
 import io.tidewater.core.protocol.QueryRequest;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -46,7 +47,7 @@ public final class Query {
         for (int index = 0; index < params.length; index++) {
             plain[index] = toWire(params[index]);
         }
-        return new Query(sql, Collections.unmodifiableList(Arrays.asList(plain)));
+        return new Query(whole(sql), Collections.unmodifiableList(Arrays.asList(plain)));
     }
 
     public String sql() {
@@ -142,10 +143,18 @@ public final class Query {
                 : Stream.concat(tokens.stream(), Stream.of(more)).toList();
     }
 
+    private static String whole(String text) {
+        if (!Utf8.canEncode(text)) {
+            throw new IllegalArgumentException("A string has half of a surrogate pair");
+        }
+        return text;
+    }
+
     private static @Nullable Object toWire(@Nullable Object value) {
         return switch (value) {
             case null -> null;
-            case Boolean _, Number _, String _, byte[] _ -> value;
+            case Boolean _, Number _, byte[] _ -> value;
+            case String text -> whole(text);
             case LocalDateTime time -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
             case OffsetDateTime time -> time.toInstant().toString();
             case ZonedDateTime time -> time.toInstant().toString();

@@ -34,6 +34,11 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
     /** Null after the last page. */
     private @Nullable CompletableFuture<QueryPage> nextPage;
 
+    /** The batch that is being read row by row. All iterators share it, so that none drops another's rows. */
+    private List<ColumnVector> vectors = List.of();
+
+    private int rowCount;
+    private int row;
     private boolean closed;
 
     QueryResult(QueryPage first, Pages pages) {
@@ -66,6 +71,9 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
         if (closed) {
             throw new IllegalStateException("The result is closed");
         }
+        if (row < rowCount) {
+            throw new IllegalStateException("An iterator is in the middle of a batch; read on with an iterator");
+        }
         while (!batches.hasNext()) {
             if (nextPage == null) {
                 return null;
@@ -85,10 +93,6 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
     @Override
     public Iterator<Row> iterator() {
         return new Iterator<>() {
-            private List<ColumnVector> vectors = List.of();
-            private int rowCount;
-            private int row;
-
             @Override
             public boolean hasNext() {
                 while (row == rowCount) {
@@ -128,6 +132,7 @@ public final class QueryResult implements Iterable<Row>, AutoCloseable {
             });
         }
         closed = true;
+        row = rowCount;
     }
 
     private void turnTo(QueryPage page) {

@@ -9,9 +9,12 @@ import io.tidewater.core.Outcome;
 import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ResultColumn;
 import io.tidewater.core.protocol.QueryPage;
 import io.tidewater.core.protocol.QueryRequest;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.time.Duration;
 import java.time.LocalDateTime;
@@ -67,6 +70,28 @@ class QueryTest {
         assertThat(rows.next().get(0)).isEqualTo(0L);
         assertThatThrownBy(rows::hasNext).hasMessage("A fragment failed");
         assertThatThrownBy(result::toList).hasMessage("A fragment failed");
+    }
+
+    @Test
+    void readingOnAfterAnIteratorDropsNoRow() {
+        BatchBuilder rows = new BatchBuilder(List.of(new Column(3, "n", ColumnType.BIGINT, true)));
+        ColumnBatch batch = rows.addRow(0L).addRow(1L).addRow(2L).build();
+        cluster.queries = _ -> new QueryPage(HEAD, List.of(batch), 0);
+        QueryResult result = client.query("SELECT n FROM t");
+
+        assertThat(result.iterator().next().get(0)).isEqualTo(0L);
+
+        assertThatThrownBy(result::nextBatch).isInstanceOf(IllegalStateException.class);
+        assertThat(result.toList()).extracting(row -> row.getLong("n")).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void halfASurrogatePairIsRefused() {
+        String cut = "fault 🔥".substring(0, 7);
+        assertThatThrownBy(() -> Query.of("INSERT INTO t VALUES ($1)", cut)).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> Query.of("INSERT INTO t VALUES ('" + cut + "')"))
+                .hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> ProducerOptions.named(cut)).hasMessageContaining("surrogate");
     }
 
     @Test

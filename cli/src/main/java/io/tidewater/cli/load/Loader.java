@@ -21,6 +21,7 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Loads files into one table. Each file is a producer, named after the file's name and content, and is cut into batches
- * by its own text alone. A second run therefore finds how many batches are written and goes on from there.
+ * by its own text alone. A second run therefore finds how many batches are written, checks that the last of them is the one
+ * that it would have sent, and goes on from there.
  */
 public final class Loader {
     private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -163,10 +165,23 @@ public final class Loader {
     /** Returns how many rows were already there. */
     private long send(Path file, Records records, Survey.Findings findings, Table table, Producer producer) {
         Conversion conversion = new Conversion(table.schema(), findings.readings(), options);
-        long skipped = Chunks.of(records)
-                .limit(producer.nextSequence())
-                .mapToLong(List::size)
-                .sum();
+        long skipped = 0;
+        List<Row> last = List.of();
+        Iterator<List<Row>> chunks = Chunks.of(records).iterator();
+        for (long left = producer.nextSequence(); left > 0; left--) {
+            if (!chunks.hasNext()) {
+                throw readOtherwise(file, null);
+            }
+            last = chunks.next();
+            skipped += last.size();
+        }
+        if (skipped > 0 && skipped < findings.rowCount()) {
+            try {
+                Deadline.awaitWithoutLimit(producer.repeatLast(conversion.toBatch(last)));
+            } catch (TidewaterException e) {
+                throw e.code() == ErrorCode.SEQUENCE_REUSED ? readOtherwise(file, e) : e;
+            }
+        }
         AtomicLong sent = new AtomicLong(skipped);
         Chunks.of(records).gather(Chunks.mapping(conversion::toBatch)).forEachOrdered(batch -> {
             requireUnchanged(file, sent.addAndGet(batch.rowCount()) <= findings.rowCount());
@@ -175,6 +190,14 @@ public final class Loader {
         });
         requireUnchanged(file, sent.get() == findings.rowCount());
         return skipped;
+    }
+
+    /** To go on from a count of batches would then double or skip rows. */
+    private static UncheckedIOException readOtherwise(Path file, @Nullable Exception cause) {
+        return new UncheckedIOException(new IOException(
+                file + " was loaded before, wholly or in part, by a release or with options that read it otherwise."
+                        + " Nothing was added. To finish such a load, run it as it was run then",
+                cause));
     }
 
     private static void requireUnchanged(Path file, boolean unchanged) {

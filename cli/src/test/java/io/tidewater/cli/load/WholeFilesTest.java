@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cli.NodeLogs;
 import io.tidewater.cli.TestCluster;
+import io.tidewater.client.Producer;
+import io.tidewater.client.Table;
+import io.tidewater.client.TidewaterClient;
+import io.tidewater.core.batch.BatchBuilder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -95,6 +100,24 @@ class WholeFilesTest {
         assertThat(cluster.command("load", "zipped", file.toString()).err())
                 .contains("Nothing of this file was written")
                 .doesNotContain("null");
+    }
+
+    @Test
+    void aLoadDoesNotGoOnFromBatchesThatWereCutOtherwise() throws IOException {
+        cluster.sql("CREATE TABLE resumed (id BIGINT)");
+        String file = write("r.csv", "id\n" + "1\n".repeat(50_000));
+        try (TidewaterClient client =
+                TidewaterClient.builder(cluster.nativeAddresses()).build()) {
+            Table table = client.table("resumed");
+            try (Producer earlier = table.producer(Loader.producerId(Path.of(file), List.of()))) {
+                BatchBuilder all = table.newBatch();
+                IntStream.range(0, 50_000).forEach(_ -> all.addRow(1L));
+                earlier.send(all.buildForWrite());
+            }
+        }
+
+        assertThat(cluster.command("load", "resumed", file).err()).contains("read it otherwise");
+        assertThat(rowsOf("SELECT count(*) FROM resumed")).isEqualTo("[[50000]]");
     }
 
     private String write(String name, String content) throws IOException {
