@@ -8,7 +8,9 @@ import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +23,17 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes column chunks, one at a time. It keeps its buffers for the next. */
 final class ChunkEncoder implements AutoCloseable {
     /** A chunk is compressed only if its first page shrinks below this share, since zstd costs more than all else. */
     private static final double WORTH_COMPRESSING = 0.7;
+
+    /** What a page or a chunk takes besides its bytes, until it is in its file. */
+    static final int PAGE_HEAP_BYTES = 128;
+
+    private static final int PART_BYTES = 256 << 10;
 
     /** After a column has overflowed a dictionary, this many of its chunks do not try one. */
     private static final int CHUNKS_BETWEEN_TRIES = 7;
@@ -37,14 +45,18 @@ final class ChunkEncoder implements AutoCloseable {
      */
     record Page(int offset, int firstRow, int nullCount, Extent extent) {}
 
-    /** A dictionary page, if there is one, and the data pages. They lie at {@code start} in the encoder's output. */
+    /** A dictionary page, if there is one, and the data pages. Their bytes are those of {@code parts}, in order. */
     record Chunk(
-            int start,
+            List<ByteBuffer> parts,
             int length,
             long uncompressedBytes,
             CompressionCodec codec,
             Encoding encoding,
             List<Page> pages) {
+        long heapBytes() {
+            return length + (1L + pages.size()) * PAGE_HEAP_BYTES;
+        }
+
         Extent extent() {
             return pages.stream().map(Page::extent).reduce(Extent.Special.EMPTY, Extent::union);
         }
@@ -54,9 +66,13 @@ final class ChunkEncoder implements AutoCloseable {
         }
     }
 
-    private record Rows(Column column, Values values, int[] order, int from, int to, int pageRows) {
+    private record Rows(Column column, Values values, int[] order, int[] breaks) {
+        int pageCount() {
+            return breaks.length - 1;
+        }
+
         boolean hasValue() {
-            return IntStream.range(from, to).anyMatch(index -> !values.nulls[order[index]]);
+            return IntStream.range(breaks[0], breaks[pageCount()]).anyMatch(index -> !values.nulls[order[index]]);
         }
     }
 
@@ -71,7 +87,7 @@ final class ChunkEncoder implements AutoCloseable {
     private final Bytes page = new Bytes();
     private final Bytes entries = new Bytes();
     private final Bytes compressed = new Bytes();
-    private final Bytes out;
+    private final Bytes out = new Bytes();
     /** Those of all pages, while the chunk's dictionary is being built. */
     private final Bytes levels = new Bytes();
 
@@ -80,43 +96,54 @@ final class ChunkEncoder implements AutoCloseable {
     /** By field ID. */
     private final Map<Integer, Integer> plainChunksLeft = new HashMap<>();
 
+    // Of the chunk that is being encoded.
+    private final List<ByteBuffer> parts = new ArrayList<>();
+    private int length;
     private long savedBytes;
 
-    /** Each chunk is added to {@code out}. */
-    ChunkEncoder(Bytes out) {
-        this.out = out;
-    }
-
-    /** Encodes the rows {@code order[from..to)}. */
-    Chunk encode(Column column, Values values, int[] order, int from, int to, int pageRows) throws IOException {
-        Rows rows = new Rows(column, values, order, from, to, pageRows);
+    /**
+     * Encodes the rows of {@code order} from the first break to the last, with a page between each two.
+     *
+     * @return null as soon as the chunk would take more than {@code maxBytes}
+     */
+    @Nullable
+    Chunk encode(Column column, Values values, int[] order, int[] breaks, long maxBytes) throws IOException {
+        Rows rows = new Rows(column, values, order, breaks);
         List<Numbered> numbered = numberValues(rows);
         Encoding encoding = !numbered.isEmpty()
                 ? Encoding.RLE_DICTIONARY
                 : Values.isWhole(values.type) && rows.hasValue() ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
-        int start = out.at;
+        parts.clear();
+        out.at = 0;
+        length = 0;
         savedBytes = 0;
         boolean compress = false;
         List<Page> pages = new ArrayList<>();
-        for (int row = 0; row < to - from; row += pageRows) {
-            int size = Math.min(pageRows, to - from - row);
-            page.at = 0;
+        for (int number = 0; number < rows.pageCount(); number++) {
+            int size = breaks[number + 1] - breaks[number];
             Content content =
-                    numbered.isEmpty() ? fillPage(rows, row, encoding) : fillPage(values, numbered.get(pages.size()));
-            compress = row == 0 ? compress(page) < WORTH_COMPRESSING * page.at : compress;
-            if (row == 0 && !numbered.isEmpty()) {
+                    numbered.isEmpty() ? fillPage(rows, number, encoding) : fillPage(values, numbered.get(number));
+            compress = number == 0 ? compress(page) < WORTH_COMPRESSING * page.at : compress;
+            if (number == 0 && !numbered.isEmpty()) {
                 writeDictionary(values, compress);
             }
-            pages.add(new Page(out.at - start, row, size - content.valueCount(), content.extent()));
+            pages.add(new Page(length, breaks[number] - breaks[0], size - content.valueCount(), content.extent()));
             writePage(
                     new PageHeader()
                             .setType(PageType.DATA_PAGE)
                             .setData_page_header(new DataPageHeader(size, encoding, Encoding.RLE, Encoding.RLE)),
                     page,
                     compress);
+            if (length + (1L + pages.size()) * PAGE_HEAP_BYTES > maxBytes) {
+                parts.clear();
+                return null;
+            }
         }
+        endPart();
         CompressionCodec codec = compress ? CompressionCodec.ZSTD : CompressionCodec.UNCOMPRESSED;
-        return new Chunk(start, out.at - start, out.at - start + savedBytes, codec, encoding, pages);
+        Chunk chunk = new Chunk(List.copyOf(parts), length, length + savedBytes, codec, encoding, pages);
+        parts.clear();
+        return chunk;
     }
 
     @Override
@@ -134,11 +161,11 @@ final class ChunkEncoder implements AutoCloseable {
             return List.of();
         }
         List<Numbered> pages = new ArrayList<>();
-        dictionary.reset(rows.to() - rows.from());
+        dictionary.reset(rows.breaks()[rows.pageCount()] - rows.breaks()[0]);
         levels.at = 0;
-        for (int row = 0; row < rows.to() - rows.from(); row += rows.pageRows()) {
+        for (int number = 0; number < rows.pageCount(); number++) {
             int levelsStart = levels.at;
-            gather(rows, row, levels);
+            gather(rows, number, levels);
             pages.add(new Numbered(dictionary.valueCount, gathered.count, levelsStart, levels.at));
             if (!dictionary.add(rows.values(), gathered.words, gathered.count)) {
                 plainChunksLeft.put(fieldId, dictionary.size == Dictionary.MAX_ENTRIES ? CHUNKS_BETWEEN_TRIES : 0);
@@ -148,10 +175,9 @@ final class ChunkEncoder implements AutoCloseable {
         return dictionary.size > 0 && dictionary.size <= dictionary.valueCount / 4 ? pages : List.of();
     }
 
-    /** Gathers the page that starts at this row, and writes its definition levels if it needs any. */
-    private void gather(Rows rows, int row, Bytes levelsOut) {
-        int first = rows.from() + row;
-        gathered.gather(rows.values(), rows.order(), first, Math.min(rows.to(), first + rows.pageRows()));
+    /** Gathers a page, and writes its definition levels if it needs any. */
+    private void gather(Rows rows, int number, Bytes levelsOut) {
+        gathered.gather(rows.values(), rows.order(), rows.breaks()[number], rows.breaks()[number + 1]);
         if (rows.column().nullable()) {
             gathered.writeLevels(levelsOut);
         } else if (gathered.count < gathered.rows) {
@@ -160,8 +186,8 @@ final class ChunkEncoder implements AutoCloseable {
         }
     }
 
-    private Content fillPage(Rows rows, int row, Encoding encoding) {
-        gather(rows, row, page);
+    private Content fillPage(Rows rows, int number, Encoding encoding) {
+        gather(rows, number, page);
         Values values = rows.values();
         if (encoding == Encoding.DELTA_BINARY_PACKED) {
             packing.writeDeltas(gathered.words, 0, gathered.count, Storage.physical(values.type) == Type.INT32, page);
@@ -181,7 +207,6 @@ final class ChunkEncoder implements AutoCloseable {
     }
 
     private void writeDictionary(Values values, boolean compress) throws IOException {
-        entries.at = 0;
         Plain.write(values, dictionary.entries, 0, dictionary.size, entries);
         writePage(
                 new PageHeader()
@@ -205,7 +230,26 @@ final class ChunkEncoder implements AutoCloseable {
         header.setUncompressed_page_size(plain.at)
                 .setCompressed_page_size(body.at)
                 .setCrc(Bytes.checksum(body.array, 0, body.at));
+        int start = out.at;
         Util.writePageHeader(header, out);
-        out.write(body.array, 0, body.at);
+        length += out.at - start + body.at;
+        // One value may be a good part of the heap, so it is never held more than twice here.
+        (compress ? plain : compressed).clear();
+        if (body.isLarge()) {
+            endPart();
+            boolean isSlack = body.at < body.array.length - body.array.length / 8;
+            parts.add(ByteBuffer.wrap(isSlack ? Arrays.copyOf(body.array, body.at) : body.array, 0, body.at));
+        } else {
+            out.write(body.array, 0, body.at);
+        }
+        body.clear();
+        if (out.at >= PART_BYTES) {
+            endPart();
+        }
+    }
+
+    private void endPart() {
+        parts.add(ByteBuffer.wrap(Arrays.copyOf(out.array, out.at)));
+        out.clear();
     }
 }

@@ -10,9 +10,10 @@ final class Dictionary {
     /** The table then stays in a core's own cache, and a lookup reads a small dictionary page. */
     static final int MAX_ENTRIES = 1 << 14;
 
+    static final int MAX_VALUE_BYTES = 256;
+
     private static final int SLOT_BITS = 16;
     private static final int SLOT_MASK = (1 << SLOT_BITS) - 1;
-    private static final int MAX_VALUE_BYTES = 256;
     private static final int MAX_BYTES = 256 << 10;
 
     /** An entry's number plus one, or 0. */

@@ -8,6 +8,8 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigInteger;
@@ -22,8 +24,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.parquet.format.BoundaryOrder;
@@ -45,14 +47,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A Parquet file being written: row groups, then their page indexes, then the footer. It is open only during a call. */
 final class OutputFile {
-    /** Names a column that the table no longer has, before its field ID. */
-    static final String DROPPED_PREFIX = "_tidewater_dropped_";
+    /**
+     * A footer is on the heap whole, for the writer and for each reader. Rows that compress well, or have many columns, reach
+     * this many column chunks long before they reach any size in bytes.
+     */
+    static final int MAX_CHUNKS = 16_384;
+
+    /** A file is full at this share of that, so a merge of this many that are not makes at most one more. */
+    private static final int FULL_DIVISOR = 4;
 
     private static final int MIN_PAGE_SPANS = 4;
+    private static final int WRITE_BYTES = 64 << 10;
 
     private final Path path;
     private final List<Column> columns;
-    private final Set<Integer> indexedFields;
+    private final TableDefinition table;
     private final List<RowGroup> groups = new ArrayList<>();
     private final Bytes indexes = new Bytes();
     private final Bytes checksums = new Bytes();
@@ -62,11 +71,10 @@ final class OutputFile {
     private long sizeBytes;
     private long rowCount;
 
-    /** @param indexedFields those whose pages always get bounds */
-    OutputFile(Path path, List<Column> columns, Set<Integer> indexedFields) throws IOException {
+    OutputFile(Path path, FileColumns stored) throws IOException {
         this.path = path;
-        this.columns = columns;
-        this.indexedFields = indexedFields;
+        this.columns = stored.all();
+        this.table = stored.table();
         extents = new Extent[columns.size()];
         Arrays.fill(extents, Extent.Special.EMPTY);
         nullCounts = new long[columns.size()];
@@ -81,22 +89,31 @@ final class OutputFile {
         return sizeBytes;
     }
 
-    /** {@code encoded} holds the chunks. */
-    void addRowGroup(int rows, List<Chunk> chunks, byte[] encoded, boolean synced) throws IOException {
+    boolean hasRoom() {
+        return groups.size() < FULL_DIVISOR || (groups.size() + 1L) * columns.size() <= MAX_CHUNKS;
+    }
+
+    void addRowGroup(int rows, List<Chunk> chunks, boolean synced) throws IOException {
         int indexStart = indexes.at;
         RowGroup group = new RowGroup().setNum_rows(rows).setFile_offset(sizeBytes);
         try (FileChannel file = FileChannel.open(path, StandardOpenOption.APPEND)) {
-            OutputStream out = new CheckedOutputStream(Channels.newOutputStream(file), wholeChecksum);
+            OutputStream out = new BufferedOutputStream(
+                    new CheckedOutputStream(Channels.newOutputStream(file), wholeChecksum), WRITE_BYTES);
             for (int index = 0; index < columns.size(); index++) {
                 Chunk chunk = chunks.get(index);
                 group.addToColumns(describe(columns.get(index), chunk, rows));
                 group.setTotal_byte_size(group.getTotal_byte_size() + chunk.uncompressedBytes());
                 extents[index] = extents[index].union(chunk.extent());
                 nullCounts[index] += chunk.nullCount();
-                checksums.writeInt(Bytes.checksum(encoded, chunk.start(), chunk.length()));
-                out.write(encoded, chunk.start(), chunk.length());
+                CRC32 crc = new CRC32();
+                for (ByteBuffer part : chunk.parts()) {
+                    crc.update(part.array(), 0, part.limit());
+                    out.write(part.array(), 0, part.limit());
+                }
+                checksums.writeInt((int) crc.getValue());
                 sizeBytes += chunk.length();
             }
+            out.flush();
             if (synced) {
                 file.force(false);
             }
@@ -134,18 +151,26 @@ final class OutputFile {
             out.write(indexes.array, 0, indexes.at);
         }
         wholeChecksum.update(indexes.array, 0, indexes.at);
-        List<ColumnBounds> bounds = IntStream.range(0, columns.size())
-                .filter(index -> !columns.get(index).name().startsWith(DROPPED_PREFIX))
+        List<ColumnBounds> bounds = Stream.concat(
+                        Stream.of(Column.PARTITION, Column.POSITION), table.schema().columns().stream())
+                .filter(column -> ColumnBounds.isListed(table, column.fieldId()))
                 // This is also how the lake tells these files from older ones, whose footers have bounds on UUIDs.
-                .filter(index -> !columns.get(index).type().equals(ColumnType.UUID))
-                .mapToObj(index -> new ColumnBounds(
-                        columns.get(index).fieldId(),
-                        nullCounts[index],
-                        icebergBound(index, false),
-                        icebergBound(index, true)))
+                .filter(column -> !column.type().equals(ColumnType.UUID))
+                .map(column -> boundsOf(column.fieldId()))
                 .toList();
+        boolean isFull = groups.size() >= FULL_DIVISOR && groups.size() * columns.size() >= MAX_CHUNKS / FULL_DIVISOR;
         return new ParquetFiles.Written(
-                path, sizeBytes + indexes.at, (int) wholeChecksum.getValue(), rowCount, bounds, day);
+                path, sizeBytes + indexes.at, (int) wholeChecksum.getValue(), rowCount, bounds, day, isFull);
+    }
+
+    private ColumnBounds boundsOf(int fieldId) {
+        for (int index = 0; index < columns.size(); index++) {
+            if (columns.get(index).fieldId() == fieldId) {
+                return new ColumnBounds(
+                        fieldId, nullCounts[index], icebergBound(index, false), icebergBound(index, true));
+            }
+        }
+        return new ColumnBounds(fieldId, rowCount, null, null);
     }
 
     /** The index offsets that this sets count from the first index, until {@link #finish} knows where that lies. */
@@ -170,7 +195,7 @@ final class OutputFile {
         ColumnChunk described = new ColumnChunk(0).setMeta_data(metadata).setOffset_index_offset(indexes.at);
         Util.writeOffsetIndex(offsetIndex(chunk), indexes);
         described.setOffset_index_length(indexes.at - (int) described.getOffset_index_offset());
-        if ((indexedFields.contains(column.fieldId()) || isClustered(chunk))
+        if ((FileColumns.isIndexed(table, column.fieldId()) || isClustered(chunk))
                 && !extent.equals(Extent.Special.UNKNOWN)) {
             described.setColumn_index_offset(indexes.at);
             Util.writeColumnIndex(columnIndex(column.type(), chunk), indexes);

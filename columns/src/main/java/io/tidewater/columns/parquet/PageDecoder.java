@@ -5,6 +5,7 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import io.tidewater.columns.vector.Bytes;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.schema.Column;
+import io.tidewater.spi.objects.FileCache.Piece;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decodes the pages that {@link ChunkEncoder} writes, and checks each one's CRC. It keeps its buffers for the next. */
 final class PageDecoder implements AutoCloseable {
     private static final int MAX_IDLE_BYTES = 1 << 20;
+    private static final int MAX_HEAD_BYTES = 64;
 
     /** Making zstd's context costs more than a lookup's pages do. */
     private static final Queue<PageDecoder> IDLE = new ArrayBlockingQueue<>(8);
@@ -92,6 +94,18 @@ final class PageDecoder implements AutoCloseable {
             stored.at = next;
             afterPage.run();
         }
+        stored.clear();
+        inflated.clear();
+    }
+
+    /** What these bytes of a chunk, which are one page, take once inflated. It reads only the page's header. */
+    long plainBytes(PageRun run, int column, Piece page) throws IOException {
+        if (page.length() == 0 || !run.group().chunks.get(column).compressed()) {
+            return page.length();
+        }
+        Piece head = new Piece(page.offset(), Math.min(page.length(), MAX_HEAD_BYTES));
+        return Math.max(
+                page.length(), PageHead.read(run.file().read(head, stored)).plainBytes());
     }
 
     @Override

@@ -2,181 +2,212 @@ package io.tidewater.columns.parquet;
 
 import io.tidewater.columns.filter.Removal;
 import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
-import io.tidewater.columns.vector.Bytes;
+import io.tidewater.columns.parquet.Layout.Group;
 import io.tidewater.columns.vector.Values;
+import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
-import io.tidewater.spi.lake.ParquetFiles.Merge;
-import io.tidewater.spi.lake.ParquetFiles.Written;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Supplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Sorts slices of one table and writes them as row groups of one or more files. Closing deletes unfinished work. */
+/**
+ * Sorts one slice of a table, and writes it as row groups.
+ *
+ * <p>A column is loaded once and encoded for all groups, so their chunks wait in memory for the last column. No estimate bounds
+ * those, since another order can make values compress far worse. So the writer counts them, and when they outgrow their room it
+ * leaves half of the groups to another round, or halves the only one.
+ */
 final class SortingWriter implements AutoCloseable {
-    private static final int GROUP_ROWS = 1 << 18;
-    private static final long GROUP_BYTES = 32 << 20;
-    private static final long PAGE_BYTES = 1 << 20;
-    private static final long MICROS_PER_DAY = 86_400_000_000L;
-    /** Stand-ins for a day, beyond the range of real ones. */
-    private static final long NO_DAY = Integer.MIN_VALUE - 1L;
+    /** In place of a day. */
+    private static final long DROPPED = Days.NONE - 1;
 
-    private static final long DROPPED = NO_DAY - 1;
+    private static final long SPARE_BYTES = 1 << 20;
 
-    /** Arrays as long as a slice, which are worth keeping from one file to the next. */
+    /** Arrays as long as a slice, which are worth keeping from one to the next. */
     static final class Workspace {
         private final Values values = new Values(false);
         private final RowSorter sorter = new RowSorter();
         private final Staging staging = new Staging();
-        private final Bytes encoded = new Bytes();
         private int[] order = new int[0];
+
+        boolean suits(Slice slice) {
+            return order.length <= 2L * slice.rowCount() + SPARE_BYTES / Slice.ROW_BYTES;
+        }
     }
 
-    /** The rows {@code order[from..to)}, and their chunks as far as they have been encoded. */
-    private record Group(long day, int from, int to, List<Chunk> chunks) {}
+    /**
+     * What to do with the rows.
+     *
+     * @param filing gives the day under which a day's rows are filed. Null if they all go together
+     * @param maxEncodedBytes the most that encoded chunks may take, unless they are one row's
+     */
+    record Plan(
+            FileColumns columns, Floors floors, @Nullable LongUnaryOperator filing, long maxEncodedBytes) {}
 
-    private final List<Column> columns;
-    private final @Nullable Column sortColumn;
-    private final @Nullable Column timeColumn;
-    private final @Nullable Removal removal;
-    private final Set<Integer> indexedFields;
-    private final Merge how;
-    private final Supplier<Path> newPath;
+    /** The rows {@code order[from..to)}. */
+    private record Day(long day, int from, int to) {}
+
+    private final Plan plan;
+    private final Slice slice;
+    private final Slice.Loader loader;
+    private final MemoryPool.Reservation memory;
     private final Workspace space;
-    private final ChunkEncoder encoder;
-    private final Map<Long, OutputFile> openByDay = new TreeMap<>();
-    private final List<Written> written = new ArrayList<>();
-    private final List<Path> unclaimed = new ArrayList<>();
+    private final ChunkEncoder encoder = new ChunkEncoder();
+    private long roomBytes;
 
-    private boolean synced;
-
-    /** @param fields those that the rows have */
-    SortingWriter(TableDefinition table, BitSet fields, Merge how, Supplier<Path> newPath, Workspace space) {
-        this.columns = columnsOf(table, fields);
-        this.timeColumn = table.timeColumn().orElse(null);
-        this.sortColumn = table.keyColumn().orElse(timeColumn);
-        this.indexedFields = Set.copyOf(List.of(table.keyFieldId(), table.timeFieldId()));
-        this.removal = Removal.of(timeColumn, how.floors());
-        this.how = how;
-        this.newPath = newPath;
+    /** @param memory holds what {@link #heapBytes} says */
+    SortingWriter(Plan plan, Slice slice, MemoryPool.Reservation memory, Workspace space) {
+        this.plan = plan;
+        this.slice = slice;
+        this.loader = slice.open().get();
+        this.memory = memory;
         this.space = space;
-        this.encoder = new ChunkEncoder(space.encoded);
+        this.roomBytes = firstRoomBytes(plan, slice);
     }
 
-    /** Dropped columns stay in files for as long as rows have them, since older cuts still read them. */
-    static List<Column> columnsOf(TableDefinition table, BitSet fields) {
-        if (fields.length() - 1 > table.schema().lastFieldId()) {
-            throw new IllegalStateException("Rows have a column that this node has not yet heard of");
-        }
-        Map<Integer, Column> columns = new LinkedHashMap<>();
-        Stream.concat(Stream.of(Column.PARTITION, Column.POSITION), table.schema().columns().stream())
-                .forEach(column -> columns.put(column.fieldId(), column));
-        table.schemas().reversed().stream()
-                .flatMap(schema -> schema.columns().stream())
-                .filter(column -> fields.get(column.fieldId()))
-                .forEach(column -> columns.computeIfAbsent(
-                        column.fieldId(), id -> new Column(id, OutputFile.DROPPED_PREFIX + id, column.type(), true)));
-        return List.copyOf(columns.values());
+    static long heapBytes(Plan plan, Slice slice) {
+        return slice.heapBytes() - slice.encodedBytes() + firstRoomBytes(plan, slice);
     }
 
-    /** From now on, each row group goes to the disk as it is written. */
-    void syncAsWritten() {
-        synced = true;
+    private static long firstRoomBytes(Plan plan, Slice slice) {
+        return Math.min(plan.maxEncodedBytes(), slice.encodedBytes() + slice.encodedBytes() / 8 + SPARE_BYTES);
     }
 
-    void add(Slice slice) throws IOException {
-        if (slice.rowCount() == 0) {
-            return;
-        }
-        Slice.Loader loader = slice.open().get();
-        sort(loader, slice.rowCount());
-        long rowBytes = Math.max(1, slice.sizeBytes() / slice.rowCount());
-        List<Group> groups = new ArrayList<>();
-        for (Group day : splitByDay(loader, slice.rowCount())) {
-            int rows = day.to() - day.from();
-            int groupRows = Math.ceilDiv(rows, Math.ceilDiv(rows, Math.clamp(GROUP_BYTES / rowBytes, 1, GROUP_ROWS)));
-            for (int from = day.from(); from < day.to(); from += groupRows) {
-                groups.add(new Group(day.day(), from, Math.min(day.to(), from + groupRows), new ArrayList<>()));
-            }
-        }
-        int pageRows = Math.clamp(PAGE_BYTES / rowBytes, 64, PageValues.MAX_ROWS) & -64;
-        space.encoded.at = 0;
+    void writeTo(Outputs outputs) throws IOException {
+        sort();
+        List<Day> days = splitByDay();
         space.staging.arrange(space.order, slice.rowCount());
-        for (Column column : columns) {
+        Layout layout = measure();
+        List<Group> left = new ArrayList<>();
+        days.forEach(day -> left.addAll(layout.groups(day.day(), day.from(), day.to())));
+        for (int wanted = left.size(); !left.isEmpty(); ) {
+            List<List<Chunk>> encoded = encode(left.subList(0, Math.min(wanted, left.size())));
+            for (List<Chunk> chunks : encoded) {
+                outputs.add(left.removeFirst(), chunks);
+            }
+            if (encoded.isEmpty()) {
+                Group large = left.removeFirst();
+                int middle = (large.from() + large.to()) >>> 1;
+                left.addAll(0, layout.groups(large.day(), middle, large.to()));
+                left.addAll(0, layout.groups(large.day(), large.from(), middle));
+            }
+            wanted = Math.max(1, 2 * encoded.size());
+        }
+    }
+
+    /** The chunks of as many of the first groups as have room, which is none if the first is too large. */
+    private List<List<Chunk>> encode(List<Group> groups) throws IOException {
+        List<List<Chunk>> encoded = new ArrayList<>();
+        groups.forEach(_ -> encoded.add(new ArrayList<>()));
+        long heldBytes = 0;
+        for (Column column : plan.columns().all()) {
             Values values = emptyColumn(column);
             space.staging.load(loader, column.fieldId(), values);
-            for (Group group : groups) {
-                group.chunks().add(encoder.encode(column, values, space.order, group.from(), group.to(), pageRows));
+            for (int index = 0; index < encoded.size(); ) {
+                Group group = groups.get(index);
+                long maxBytes = encoded.size() == 1 && group.rowCount() == 1 ? Long.MAX_VALUE : roomBytes - heldBytes;
+                Chunk chunk = encoder.encode(column, values, space.order, group.breaks(), maxBytes);
+                if (chunk != null) {
+                    encoded.get(index++).add(chunk);
+                    heldBytes += chunk.heapBytes();
+                } else if (!gainRoom()) {
+                    encoded.subList(encoded.size() / 2, encoded.size()).clear();
+                    heldBytes = encoded.stream()
+                            .flatMap(List::stream)
+                            .mapToLong(Chunk::heapBytes)
+                            .sum();
+                }
+            }
+            if (encoded.isEmpty()) {
+                break;
             }
         }
-        for (Group group : groups) {
-            write(group);
-        }
+        return encoded;
     }
 
-    /** The files then belong to the caller. */
-    List<Written> finish() throws IOException {
-        for (long day : List.copyOf(openByDay.keySet())) {
-            finish(day);
+    private boolean gainRoom() {
+        long wantedBytes = Math.min(plan.maxEncodedBytes(), 2 * roomBytes);
+        boolean gains =
+                wantedBytes > roomBytes && memory.tryResize(slice.heapBytes() - slice.encodedBytes() + wantedBytes);
+        roomBytes = gains ? wantedBytes : roomBytes;
+        return gains;
+    }
+
+    private Layout measure() throws IOException {
+        int[] longBytes = null;
+        long totalBytes = 0;
+        for (Column column : plan.columns().all()) {
+            if (column.type().widthBytes() > 0) {
+                continue;
+            }
+            Values values = emptyColumn(column);
+            space.staging.load(loader, column.fieldId(), values);
+            for (int place = 0; place < values.size; place++) {
+                int length = Values.lengthOf(values.words[place]);
+                if (length > Dictionary.MAX_VALUE_BYTES) {
+                    longBytes = longBytes == null ? new int[values.size] : longBytes;
+                    longBytes[place] += length;
+                    totalBytes += length;
+                }
+            }
         }
-        unclaimed.clear();
-        return written;
+        int[] measured = longBytes;
+        return new Layout(
+                Math.max(1, (slice.encodedBytes() - totalBytes) / slice.rowCount()),
+                measured == null ? _ -> 0 : index -> measured[space.order[index]]);
     }
 
     @Override
-    public void close() throws IOException {
+    public void close() {
         encoder.close();
         // One table's long text should not keep its heap for good.
-        space.values.heap.array = new byte[64];
-        for (Path path : unclaimed) {
-            Files.deleteIfExists(path);
-        }
+        space.values.heap.clear();
     }
 
-    private Values load(Slice.Loader loader, Column column) throws IOException {
+    private Values load(Column column) throws IOException {
         loader.load(column.fieldId(), emptyColumn(column), () -> {});
         return space.values;
     }
 
     private Values emptyColumn(Column column) {
+        space.values.heap.clear();
         space.values.reset(column.type()).reserve(space.order.length);
         return space.values;
     }
 
-    private void sort(Slice.Loader loader, int rows) throws IOException {
+    private void sort() throws IOException {
+        int rows = slice.rowCount();
         if (space.order.length < rows) {
             space.order = new int[rows + rows / 8];
         }
+        TableDefinition table = plan.columns().table();
+        Column sortColumn = table.keyColumn().or(table::timeColumn).orElse(null);
         if (sortColumn == null) {
             Arrays.setAll(space.order, row -> row);
         } else {
-            space.sorter.sort(load(loader, sortColumn), space.order);
+            space.sorter.sort(load(sortColumn), space.order);
         }
     }
 
     /** Regroups the sorted rows by day, leaving out those that are dropped. */
-    private List<Group> splitByDay(Slice.Loader loader, int rows) throws IOException {
-        if (timeColumn == null || (!how.splitByDay() && removal == null)) {
-            return List.of(new Group(NO_DAY, 0, rows, List.of()));
+    private List<Day> splitByDay() throws IOException {
+        int rows = slice.rowCount();
+        Column timeColumn = plan.columns().table().timeColumn().orElse(null);
+        Removal removal = Removal.of(timeColumn, plan.floors());
+        if (timeColumn == null || (plan.filing() == null && removal == null)) {
+            return List.of(new Day(Days.NONE, 0, rows));
         }
-        BitSet removed = removal == null ? new BitSet() : removedRows(loader, removal);
-        long[] days = daysOf(load(loader, timeColumn), removed);
+        BitSet removed = removal == null ? new BitSet() : removedRows(removal);
+        long[] days = daysOf(load(timeColumn), removed);
         space.sorter.regroup(space.values, space.order);
-        List<Group> groups = new ArrayList<>();
+        List<Day> found = new ArrayList<>();
         for (int from = 0; from < rows; ) {
             long day = days[from];
             int to = from + 1;
@@ -189,15 +220,15 @@ final class SortingWriter implements AutoCloseable {
                 }
             }
             if (day != DROPPED) {
-                groups.add(new Group(day, from, to, List.of()));
+                found.add(new Day(day, from, to));
             }
             from = to;
         }
-        return groups;
+        return found;
     }
 
-    private BitSet removedRows(Slice.Loader loader, Removal removed) throws IOException {
-        Values times = load(loader, removed.time());
+    private BitSet removedRows(Removal removed) throws IOException {
+        Values times = load(removed.time());
         long highest = removed.floors().highest();
         int[] old = IntStream.range(0, times.size)
                 .filter(row -> !times.nulls[row] && times.words[row] < highest)
@@ -205,8 +236,8 @@ final class SortingWriter implements AutoCloseable {
         BitSet rows = new BitSet();
         if (old.length > 0) {
             long[] oldTimes = wordsAt(old, times);
-            long[] partitions = wordsAt(old, load(loader, Column.PARTITION));
-            long[] positions = wordsAt(old, load(loader, Column.POSITION));
+            long[] partitions = wordsAt(old, load(Column.PARTITION));
+            long[] positions = wordsAt(old, load(Column.POSITION));
             for (int at = 0; at < old.length; at++) {
                 rows.set(old[at], removed.floors().removes((int) partitions[at], positions[at], oldTimes[at]));
             }
@@ -220,35 +251,14 @@ final class SortingWriter implements AutoCloseable {
 
     /** Replaces each time by the day under which its row is filed. */
     private long[] daysOf(Values times, BitSet removed) {
-        boolean isDate = times.type.kind() == ColumnType.Kind.DATE;
-
+        LongUnaryOperator filing = plan.filing();
         for (int row = 0; row < times.size; row++) {
-            long time = times.words[row];
             if (removed.get(row)) {
                 times.words[row] = DROPPED;
-            } else if (times.nulls[row] || !how.splitByDay()) {
-                times.words[row] = NO_DAY;
-            } else if (!isDate) {
-                times.words[row] = Math.floorDiv(time, MICROS_PER_DAY);
+            } else {
+                times.words[row] = filing == null ? Days.NONE : filing.applyAsLong(Days.of(times, row));
             }
         }
         return times.words;
-    }
-
-    private void write(Group group) throws IOException {
-        OutputFile file = openByDay.get(group.day());
-        if (file == null) {
-            unclaimed.add(newPath.get());
-            file = new OutputFile(unclaimed.getLast(), columns, indexedFields);
-            openByDay.put(group.day(), file);
-        }
-        file.addRowGroup(group.to() - group.from(), group.chunks(), space.encoded.array, synced);
-        if (file.sizeBytes() >= how.targetFileBytes()) {
-            finish(group.day());
-        }
-    }
-
-    private void finish(long day) throws IOException {
-        written.add(Objects.requireNonNull(openByDay.remove(day)).finish(day == NO_DAY ? null : (int) day));
     }
 }

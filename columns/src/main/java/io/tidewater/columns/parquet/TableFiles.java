@@ -1,6 +1,6 @@
 package io.tidewater.columns.parquet;
 
-import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.parquet.SortingWriter.Plan;
 import io.tidewater.core.Floors;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
@@ -8,25 +8,38 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Seals and merges files. A call needs about a thirtieth of the node's memory, however many rows it is given. */
+/**
+ * Seals and merges files. It works on one slice of rows at a time, for which it reserves about a step of the node's memory pool,
+ * whatever the number and shape of the rows.
+ */
 public final class TableFiles implements ParquetFiles {
-    private static final Merge ONE_FILE = new Merge(false, Long.MAX_VALUE, Floors.NONE);
     private static final long RECENT_MILLIS = 600_000;
-    private static final int MAX_SLICE_ROWS = 1 << 21;
+    private static final long MAX_SLICE_BYTES = 192 << 20;
+
+    /** An open file keeps about a quarter of this for each chunk that it has written. */
+    private static final int SLICE_BYTES_PER_OPEN_CHUNK = 2_048;
 
     /**
      * What a larger merge writes will stay. Left to the kernel, gigabytes of it would go to the disk at once, and the log's syncs
@@ -35,7 +48,8 @@ public final class TableFiles implements ParquetFiles {
     private static final long MAX_UNSYNCED_BYTES = 32 << 20;
 
     private final Supplier<Path> newPath;
-    private final Slice.Limit limit;
+    private final MemoryPool pool;
+    private final long sliceBytes;
 
     /**
      * The last one used comes first. They are most of a busy node's live heap, and a merge's is twice as large as a seal's.
@@ -45,28 +59,31 @@ public final class TableFiles implements ParquetFiles {
 
     private final Deque<SoftReference<SortingWriter.Workspace>> mergeSpaces = new LinkedBlockingDeque<>(1);
 
-    public TableFiles(Supplier<Path> newPath, long sliceBytes) {
+    public TableFiles(Supplier<Path> newPath, MemoryPool pool) {
         this.newPath = newPath;
-        int rows = Math.clamp(sliceBytes / 64, 1024, MAX_SLICE_ROWS);
-        this.limit = new Slice.Limit(rows, 64L * rows);
+        this.pool = pool;
+        this.sliceBytes = Math.min(pool.stepBytes(), MAX_SLICE_BYTES);
+    }
+
+    /** With a pool of its own. */
+    public TableFiles(Supplier<Path> newPath, long sliceBytes) {
+        this(newPath, new MemoryPool(3 * sliceBytes));
     }
 
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
         List<HotBatch> batches = rows.batches();
-        BitSet fields = fieldsOf(batches);
+        FileColumns columns = FileColumns.of(table, fieldsOf(batches));
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
-        List<Column> stored = SortingWriter.columnsOf(table, fields).stream()
-                .filter(column -> column.fieldId() >= Column.FIRST_USER_FIELD_ID && fields.get(column.fieldId()))
-                .toList();
         List<Slice> slices = new ArrayList<>();
         batches.stream()
                 .collect(Collectors.partitioningBy(batch -> startsAfter(batch, table.timeFieldId(), sinceMicros)))
                 .values()
-                .forEach(some -> slices.addAll(Slice.ofBatches(some, stored, limit)));
-        try {
-            return write(table, fields, ONE_FILE, slices, sealSpaces).getFirst();
+                .forEach(some -> slices.addAll(HotSlices.of(some, columns, sliceBytes)));
+        try (Outputs file = new Outputs(columns, newPath, Outputs.ONE_FILE, false)) {
+            Plan plan = new Plan(columns, Floors.NONE, null, sliceBytes);
+            return write(plan, slices, file, pool::forSeal, sealSpaces).getFirst();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot seal rows of table %s: %s".formatted(table.name(), e), e);
         }
@@ -74,23 +91,103 @@ public final class TableFiles implements ParquetFiles {
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
-        List<FileSource> files = new ArrayList<>();
-        try (PageDecoder decoder = PageDecoder.take()) {
-            List<PageRun> groups = new ArrayList<>();
-            for (Path input : inputs) {
-                files.add(new FileSource(input));
-                addGroups(files.getLast(), groups);
-            }
-            BitSet fields = new BitSet();
-            groups.forEach(group -> group.footer().columns.forEach(column -> fields.set(column.fieldId())));
-            // Older rows first, so that each key's rows stay close to the order of their times.
-            groups.sort((left, right) -> timesOf(left, table).compareLower(timesOf(right, table)));
-            int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
-            return write(table, fields, how, Slice.ofPages(groups, sortFieldId, decoder, limit), mergeSpaces);
+        try (Merging merging = new Merging(table, how.targetFileBytes())) {
+            return merging.run(inputs, how);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot merge files of table %s: %s".formatted(table.name(), e), e);
-        } finally {
-            files.forEach(FileSource::close);
+        }
+    }
+
+    /**
+     * One merge. Each open file keeps its footer on the heap, so only so many days are written in one pass. If there are more, a
+     * pass writes a temporary file for each range of days, and each of those is split in turn.
+     */
+    private final class Merging implements AutoCloseable {
+        /** Files that hold the days from one place to another. */
+        private record Range(List<Path> files, int from, int to) {}
+
+        private final TableDefinition table;
+        private final long targetBytes;
+        private final Deque<Range> left = new ArrayDeque<>();
+        private final List<Written> results = new ArrayList<>();
+        private final Set<Path> unclaimed = new HashSet<>();
+
+        Merging(TableDefinition table, long targetBytes) {
+            this.table = table;
+            this.targetBytes = targetBytes;
+        }
+
+        List<Written> run(List<Path> paths, Merge how) throws IOException {
+            Days days = firstPass(paths, how);
+            while (days != null && !left.isEmpty()) {
+                Range range = left.pop();
+                try (MergeInputs inputs = new MergeInputs(table)) {
+                    for (Path path : range.files()) {
+                        inputs.add(path);
+                    }
+                    split(inputs.columns(), inputs.slices(sliceBytes), Floors.NONE, days, range);
+                }
+                for (Path path : range.files()) {
+                    Files.delete(path);
+                }
+            }
+            results.forEach(file -> unclaimed.remove(file.path()));
+            return results;
+        }
+
+        private @Nullable Days firstPass(List<Path> paths, Merge how) throws IOException {
+            try (MergeInputs inputs = new MergeInputs(table)) {
+                for (Path path : paths) {
+                    inputs.add(path);
+                    if (paths.size() > 2) {
+                        inputs.requireRoom();
+                    }
+                }
+                List<Slice> slices = inputs.slices(sliceBytes);
+                Column time = table.timeColumn().orElse(null);
+                if (time == null || !how.splitByDay()) {
+                    results.addAll(pass(new Plan(inputs.columns(), how.floors(), null, sliceBytes), slices, true));
+                    return null;
+                }
+                Days days = Days.count(slices, time);
+                split(inputs.columns(), slices, how.floors(), days, new Range(paths, 0, days.size()));
+                return days;
+            }
+        }
+
+        private void split(FileColumns columns, List<Slice> slices, Floors floors, Days days, Range range)
+                throws IOException {
+            long chunksPerFile = (long) slices.size() * columns.all().size();
+            int maxOpen = Math.clamp(sliceBytes / SLICE_BYTES_PER_OPEN_CHUNK / chunksPerFile, 3, days.size() + 1);
+            int step = Math.ceilDiv(range.to() - range.from(), maxOpen);
+            if (step == 1) {
+                Plan plan = new Plan(columns, floors, day -> days.dayAt(days.placeOf(day)), sliceBytes);
+                results.addAll(pass(plan, slices, true));
+                return;
+            }
+            Plan plan = new Plan(columns, floors, day -> (days.placeOf(day) - range.from()) / step, sliceBytes);
+            pass(plan, slices, false).stream()
+                    .collect(Collectors.groupingBy(
+                            file -> range.from() + step * Objects.requireNonNull(file.day()),
+                            Collectors.mapping(Written::path, Collectors.toList())))
+                    .forEach((from, files) -> left.push(new Range(files, from, Math.min(range.to(), from + step))));
+        }
+
+        private List<Written> pass(Plan plan, List<Slice> slices, boolean isLast) throws IOException {
+            boolean synced = slices.stream().mapToLong(Slice::encodedBytes).sum() > MAX_UNSYNCED_BYTES;
+            long fileBytes = Math.min(isLast ? targetBytes : Long.MAX_VALUE, Outputs.ONE_FILE - 1);
+            try (Outputs outputs = new Outputs(plan.columns(), newPath, fileBytes, synced)) {
+                List<Written> written = write(plan, slices, outputs, pool::forBackground, mergeSpaces);
+                written.forEach(file -> unclaimed.add(file.path()));
+                return written;
+            }
+        }
+
+        @Override
+        public void close() throws IOException {
+            for (Path path : unclaimed) {
+                Files.deleteIfExists(path);
+            }
         }
     }
 
@@ -114,42 +211,30 @@ public final class TableFiles implements ParquetFiles {
         return times.type().widthBytes() == 8 && times.longAt(rows.fromRow()) > micros;
     }
 
-    private static void addGroups(FileSource file, List<PageRun> groups) throws IOException {
-        Footer footer = Footer.read(file);
-        for (Footer.Group group : footer.groups) {
-            Footer.Pages pages = footer.pagesOf(group, file);
-            groups.add(new PageRun(file, footer, group, pages, 0, pages.count()));
-        }
-    }
-
-    private static Extent timesOf(PageRun run, TableDefinition table) {
-        int time = run.footer().indexOf(table.timeFieldId());
-        return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
-    }
-
-    private List<Written> write(
-            TableDefinition table,
-            BitSet fields,
-            Merge how,
+    private static List<Written> write(
+            Plan plan,
             List<Slice> slices,
+            Outputs outputs,
+            LongFunction<MemoryPool.Reservation> reserve,
             Deque<SoftReference<SortingWriter.Workspace>> spaces)
             throws IOException {
+        for (Slice slice : slices) {
+            try (MemoryPool.Reservation memory = reserve.apply(SortingWriter.heapBytes(plan, slice))) {
+                SortingWriter.Workspace space = take(spaces, slice);
+                try (SortingWriter writer = new SortingWriter(plan, slice, memory, space)) {
+                    writer.writeTo(outputs);
+                }
+                // After a failure it may hold a part of a column, so it is not kept then.
+                spaces.offerFirst(new SoftReference<>(space));
+            }
+        }
+        return outputs.finish();
+    }
+
+    /** Arrays that a much longer slice has left would come on top of what this one has reserved. */
+    private static SortingWriter.Workspace take(Deque<SoftReference<SortingWriter.Workspace>> spaces, Slice slice) {
         SoftReference<SortingWriter.Workspace> idle = spaces.pollFirst();
         SortingWriter.Workspace kept = idle == null ? null : idle.get();
-        SortingWriter.Workspace space = kept == null ? new SortingWriter.Workspace() : kept;
-        List<Written> written;
-        try (SortingWriter writer = new SortingWriter(table, fields, how, newPath, space)) {
-            if (!how.equals(ONE_FILE)
-                    && slices.stream().mapToLong(Slice::sizeBytes).sum() > MAX_UNSYNCED_BYTES) {
-                writer.syncAsWritten();
-            }
-            for (Slice slice : slices) {
-                writer.add(slice);
-            }
-            written = writer.finish();
-        }
-        // After a failure it may hold a part of a column, so it is not kept then.
-        spaces.offerFirst(new SoftReference<>(space));
-        return written;
+        return kept != null && kept.suits(slice) ? kept : new SortingWriter.Workspace();
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.core.batch.ColumnBuilder;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.schema.Column;
 import io.tidewater.spi.log.HotBatch;
+import io.tidewater.spi.log.Steps;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,10 +19,21 @@ final class TinyBatches {
     private static final int TINY_ROWS = 48;
     private static final int MAX_RUN_BATCHES = 512;
 
+    /** Bounds the builder, which holds a run up to twice more. */
+    private static final int MAX_RUN_BYTES = 2 << 20;
+
     private TinyBatches() {}
 
-    /** The same rows at the same positions. {@code columns} must include every field that they have. */
-    static List<HotBatch> join(List<HotBatch> batches, List<Column> columns) {
+    static boolean isTiny(HotBatch rows) {
+        return rows.rowCount() <= TINY_ROWS;
+    }
+
+    /**
+     * The same rows at the same positions, with at least these columns. A copy has every column, so those that would take more
+     * than {@code maxBytes} in all are not made.
+     */
+    static List<HotBatch> join(List<HotBatch> batches, List<Column> columns, long maxBytes) {
+        long leftBytes = maxBytes;
         List<HotBatch> joined = new ArrayList<>();
         BatchBuilder builder = new BatchBuilder(columns);
         for (int start = 0, end; start < batches.size(); start = end) {
@@ -32,10 +44,13 @@ final class TinyBatches {
                     && continues(batches.get(end - 1), batches.get(end))) {
                 end++;
             }
-            if (end - start == 1) {
-                joined.add(first);
+            List<HotBatch> run = batches.subList(start, end);
+            long bytes = run.size() == 1 ? Long.MAX_VALUE : denseBytes(run, columns);
+            if (columns.isEmpty() || bytes > Math.min(leftBytes, MAX_RUN_BYTES)) {
+                joined.addAll(run);
             } else {
-                batches.subList(start, end).forEach(rows -> copy(rows, builder));
+                leftBytes -= bytes;
+                run.forEach(rows -> copy(rows, builder));
                 ColumnBatch whole = builder.build();
                 joined.add(new HotBatch(
                         first.partition(), first.firstPosition() + first.fromRow(), whole, 0, whole.rowCount()));
@@ -44,9 +59,13 @@ final class TinyBatches {
         return joined;
     }
 
+    private static long denseBytes(List<HotBatch> run, List<Column> columns) {
+        return Steps.cut(run, columns, 0, Long.MAX_VALUE).iterator().next().sizeBytes();
+    }
+
     private static boolean continues(HotBatch before, HotBatch next) {
-        return before.rowCount() <= TINY_ROWS
-                && next.rowCount() <= TINY_ROWS
+        return isTiny(before)
+                && isTiny(next)
                 && before.partition() == next.partition()
                 && before.firstPosition() + before.toRow() == next.firstPosition() + next.fromRow();
     }

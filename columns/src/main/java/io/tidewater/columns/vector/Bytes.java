@@ -16,6 +16,8 @@ public final class Bytes extends OutputStream {
     public static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     public static final VarHandle BIG_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    private static final int LARGE_BYTES = 4 << 20;
+
     public byte[] array = new byte[64];
     public int at;
 
@@ -25,6 +27,17 @@ public final class Bytes extends OutputStream {
         if (needed > array.length) {
             array = Arrays.copyOf(array, Math.max(needed, array.length + array.length / 2));
         }
+    }
+
+    /** Whether the buffer has grown too large to keep for the next use. */
+    public boolean isLarge() {
+        return array.length > LARGE_BYTES;
+    }
+
+    /** Empties the buffer, and lets go of a large one. */
+    public void clear() {
+        array = isLarge() ? new byte[64] : array;
+        at = 0;
     }
 
     @Override

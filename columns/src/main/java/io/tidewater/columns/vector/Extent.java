@@ -47,8 +47,8 @@ public sealed interface Extent {
             least = column.compareSpans(words[index], least) < 0 ? words[index] : least;
             greatest = column.compareSpans(words[index], greatest) > 0 ? words[index] : greatest;
         }
-        byte[] upper = roundUp(column.bytesOf(greatest));
-        return upper == null ? UNKNOWN : new Strings(prefix(column.bytesOf(least)), upper);
+        byte[] upper = roundUp(headOf(column, greatest));
+        return upper == null ? UNKNOWN : new Strings(prefix(headOf(column, least)), upper);
     }
 
     /** From bounds that are stored as bytes, with numbers little-endian. */
@@ -106,10 +106,15 @@ public sealed interface Extent {
         return bytes.length == 4 ? (int) Bytes.INT.get(bytes, 0) : (long) Bytes.LONG.get(bytes, 0);
     }
 
+    /** Enough of a text to tell whether it must be cut, and where. */
+    private static byte[] headOf(Values column, long span) {
+        return column.bytesOf(Values.span(Values.offsetOf(span), Math.min(Values.lengthOf(span), MAX_TEXT_BYTES + 1)));
+    }
+
     /** Whole characters only, since readers decode bounds. */
     private static byte[] prefix(byte[] text) {
         int length = Math.min(text.length, MAX_TEXT_BYTES);
-        while (length < text.length && (text[length] & 0xC0) == 0x80) {
+        while (length > 0 && length < text.length && (text[length] & 0xC0) == 0x80) {
             length--;
         }
         return Arrays.copyOf(text, length);

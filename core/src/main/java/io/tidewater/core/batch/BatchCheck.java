@@ -7,6 +7,8 @@ import io.tidewater.core.schema.Schema;
 import java.lang.foreign.ValueLayout;
 import java.math.BigInteger;
 import java.time.LocalDate;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** The gate that every batch passes before it is sequenced. What it lets through, every later stage can read. */
@@ -37,6 +39,38 @@ public final class BatchCheck {
         }
     }
 
+    /** Like {@link #verify(ColumnBatch, Schema)} under the newest of a table's schemas, and checks dropped columns too. */
+    public static void verify(ColumnBatch batch, List<Schema> versions) {
+        Schema newest = versions.getLast();
+        verify(batch, newest);
+        if (newest.columns().size() > newest.lastFieldId() - Column.FIRST_USER_FIELD_ID) {
+            return;
+        }
+        BitSet present = new BitSet();
+        newest.columns().forEach(column -> present.set(column.fieldId()));
+        for (int index = 0; index < batch.columnCount(); index++) {
+            int fieldId = batch.fieldId(index);
+            if (!present.get(fieldId)) {
+                Column last = Column.lastIn(versions, fieldId).orElseThrow(() -> unknownField(fieldId));
+                verifyValues(batch.column(index), new Column(fieldId, last.name() + " (dropped)", last.type(), true));
+            }
+        }
+    }
+
+    /** Whether a column of a well-formed batch would pass as this one. */
+    public static boolean fits(ColumnVector vector, Column column) {
+        try {
+            verifyValues(vector, column);
+            return true;
+        } catch (TidewaterException _) {
+            return false;
+        }
+    }
+
+    private static TidewaterException unknownField(int fieldId) {
+        return new TidewaterException(ErrorCode.INVALID_ROW, "The table has no column with field ID " + fieldId);
+    }
+
     /** The error for one bad value. {@code row} counts from 0, and the message from 1. */
     public static TidewaterException invalidValue(int row, Column column, String cause) {
         return new TidewaterException(
@@ -53,7 +87,7 @@ public final class BatchCheck {
         for (int index = 0; index < batch.columnCount(); index++) {
             int fieldId = batch.fieldId(index);
             if (fieldId < Column.FIRST_USER_FIELD_ID || fieldId > schema.lastFieldId()) {
-                throw new TidewaterException(ErrorCode.INVALID_ROW, "The table has no column with field ID " + fieldId);
+                throw unknownField(fieldId);
             }
             require(byField[fieldId] == null, "it has a column twice");
             byField[fieldId] = batch.column(index);

@@ -1,5 +1,8 @@
 package io.tidewater.core.schema;
 
+import java.util.List;
+import java.util.Optional;
+
 /** A column. Its field ID identifies it in batches and files for good, whatever it is renamed to. */
 public record Column(int fieldId, String name, ColumnType type, boolean nullable) {
     /** Every row has these two. They are stored in files, but not in batches. */
@@ -7,4 +10,11 @@ public record Column(int fieldId, String name, ColumnType type, boolean nullable
 
     public static final Column POSITION = new Column(2, "_position", ColumnType.BIGINT, false);
     public static final int FIRST_USER_FIELD_ID = 3;
+
+    /** A column as the newest of a table's schemas that has it defines it. They are oldest first. */
+    public static Optional<Column> lastIn(List<Schema> versions, int fieldId) {
+        return versions.reversed().stream()
+                .flatMap(schema -> schema.find(fieldId).stream())
+                .findFirst();
+    }
 }

@@ -39,6 +39,23 @@ class BatchCheckTest {
         assertThatThrownBy(() -> BatchCheck.verify(batch, SCHEMA)).hasMessage("Row 2, column id: a value is required");
     }
 
+    @Test
+    void aDroppedColumnIsCheckedAsItLastWas() {
+        List<Schema> versions = List.of(SCHEMA, new Schema(2, SCHEMA.columns().subList(0, 1), SCHEMA.lastFieldId()));
+        Column id = SCHEMA.columns().getFirst();
+        BatchBuilder ofAnotherTable = new BatchBuilder(List.of(id, new Column(4, "note", ColumnType.INTEGER, true)));
+        BatchBuilder unchecked = new BatchBuilder(SCHEMA.columns()).addRow(1, "a", null, null);
+        unchecked.column(0).addLong(2);
+        unchecked.column(3).addLong(Long.MAX_VALUE);
+
+        BatchCheck.verify(
+                new BatchBuilder(SCHEMA.columns()).addRow(1, "a", null, null).build(), versions);
+        assertThatThrownBy(() -> BatchCheck.verify(ofAnotherTable.addRow(1, 2).build(), versions))
+                .hasMessage("Row 1, column note (dropped): a INTEGER is not a TEXT");
+        assertThatThrownBy(() -> BatchCheck.verify(unchecked.build(), versions))
+                .hasMessage("Row 2, column ts (dropped): the time is outside the years 1 to 9999");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 18, 19, 38})
     void aDecimalMayFillItsPrecisionAndNoMore(int precision) {

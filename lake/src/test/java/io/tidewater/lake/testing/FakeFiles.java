@@ -146,7 +146,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
             bytes[bytes.length - 1] ^= 1;
         }
         Path path = unchecked(() -> Files.write(scratchFile(), bytes));
-        return new Written(path, bytes.length, checksum, rows.size(), bounds, day);
+        return new Written(path, bytes.length, checksum, rows.size(), bounds, day, false);
     }
 
     private static <T> T unchecked(Callable<T> work) {

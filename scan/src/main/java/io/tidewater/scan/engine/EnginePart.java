@@ -2,7 +2,6 @@ package io.tidewater.scan.engine;
 
 import io.tidewater.columns.parquet.TableFiles;
 import io.tidewater.spi.lake.ParquetFiles;
-import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.node.Setting;
 import io.tidewater.spi.objects.FileCache;
@@ -18,7 +17,7 @@ public final class EnginePart implements AutoCloseable {
     private EnginePart(NodeContext node, FileCache cache) {
         engine = new DuckEngine(node);
         engine.warmUp();
-        parquetFiles = new TableFiles(cache::scratchFile, node.bytesFor(MemoryShare.SORTED_SLICE));
+        parquetFiles = new TableFiles(cache::scratchFile, node.memory());
     }
 
     public static EnginePart start(NodeContext node, FileCache cache) {

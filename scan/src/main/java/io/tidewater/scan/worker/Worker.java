@@ -70,7 +70,7 @@ public final class Worker implements AutoCloseable {
 
     public Worker(NodeContext node, Engine engine, Cluster cluster, HotTier hotTier, Catalog catalog, FileCache cache) {
         long stretchBytes = Math.min(TaskRun.PIN_STEP_BYTES, node.bytesFor(MemoryShare.BACKLOG_STRETCH));
-        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.bytesFor(MemoryShare.SORTED_SLICE));
+        ParquetFiles parquet = new TableFiles(cache::scratchFile, node.memory());
         copies = new BacklogCopies(
                 new BacklogCopies.Parts(cluster, hotTier, catalog, parquet, node.directory(), stretchBytes));
         node.metrics()

@@ -39,6 +39,7 @@ import io.tidewater.spi.lake.ParquetFiles.Written;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -316,6 +317,56 @@ class TableFilesTest {
         assertThat(ChunkBounds.read(UUID, chunk))
                 .usingRecursiveComparison()
                 .isEqualTo(new Extent.Strings(new byte[] {1}, new byte[] {-1}));
+    }
+
+    @Test
+    void whatAnEarlierReleaseLoggedInADroppedColumnIsSealedAsNullUnlessItIsValid() {
+        Schema before = SampleRows.schema(1, BIGINT, TEXT);
+        TableDefinition table =
+                SampleRows.table(1, 0, 3, before, new Schema(2, before.columns().subList(0, 1), 4));
+        BatchBuilder notUtf8 = new BatchBuilder(before.columns());
+        notUtf8.column(0).addLong(3);
+        byte[] garbage = new byte[100];
+        Arrays.fill(garbage, (byte) 0x80);
+        notUtf8.column(1).addBytes(MemorySegment.ofArray(garbage));
+        List<ColumnBatch> batches = List.of(
+                new BatchBuilder(before.columns()).addRow(1, "kept").build(),
+                new BatchBuilder(SampleRows.schema(1, BIGINT, DOUBLE).columns())
+                        .addRow(2, 0.5)
+                        .build(),
+                notUtf8.build());
+
+        Written file = seal(
+                table,
+                IntStream.range(0, 3)
+                        .mapToObj(number -> new HotBatch(0, 1 + number, batches.get(number), 0, 1))
+                        .toList());
+
+        Input rows =
+                new Input.TableRows(before.columns(), List.of(), List.of(new Input.Files(List.of(file.path()), null)));
+        assertThat(query("SELECT c3, coalesce(c4, 'null') FROM f ORDER BY 1", Map.of("f", rows)))
+                .containsExactly(List.of(1L, "kept"), List.of(2L, "null"), List.of(3L, "null"));
+    }
+
+    @Test
+    void namesInAFileHaveNoDotAndAreUnique() throws IOException {
+        List<Column> columns = List.of(
+                new Column(3, "gone", BIGINT, true),
+                new Column(4, "temp.max", BIGINT, true),
+                new Column(5, "temp_x2Emax", BIGINT, true),
+                new Column(6, "_tidewater_dropped_3", BIGINT, true));
+        TableDefinition table =
+                SampleRows.table(1, 0, 0, new Schema(1, columns, 6), new Schema(2, columns.subList(1, 4), 6));
+        ColumnBatch row = new BatchBuilder(columns).addRow(1, 2, 3, 4).build();
+
+        Written written = seal(table, List.of(new HotBatch(0, 1, row, 0, 1)));
+
+        try (FileSource file = new FileSource(written.path())) {
+            assertThat(Footer.read(file).columns)
+                    .extracting(Column::name)
+                    .endsWith("temp_x2Emax_", "temp_x2Emax", "_tidewater_dropped_3", "_tidewater_dropped_3_");
+        }
+        assertThat(written.bounds()).extracting(ColumnBounds::fieldId).containsExactly(1, 2, 4, 5, 6);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidewater.spi.lake;
 
+import io.tidewater.core.schema.Column;
+import io.tidewater.spi.table.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,4 +9,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lower in Iceberg's single-value binary form for the type that the file has; null if unknown
  */
-public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower, byte @Nullable [] upper) {}
+public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower, byte @Nullable [] upper) {
+    private static final int LISTED_USER_FIELDS = 32;
+
+    /**
+     * Whether the catalog lists a field's bounds: those of the key, the time and the first few columns. Every node keeps them on
+     * its heap for each recent file, so they must not grow with a table's width. A file's own footer has them all.
+     */
+    public static boolean isListed(TableDefinition table, int fieldId) {
+        return fieldId < Column.FIRST_USER_FIELD_ID + LISTED_USER_FIELDS
+                || fieldId == table.keyFieldId()
+                || fieldId == table.timeFieldId();
+    }
+}

@@ -8,13 +8,23 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a table's Parquet files. Calls block, and use about one core each. */
+/** Writes a table's Parquet files. Calls block, use about one core each, and wait for the node's memory pool. */
 public interface ParquetFiles {
+    /**
+     * A merge makes files for at most this many days. If its rows have more, only those days that hold at least such a share of
+     * them get their own.
+     */
+    int MAX_DAYS = 1_024;
+
+    /** In place of a day, for the file that takes all the other days. */
+    int OTHER_DAYS = Integer.MIN_VALUE;
+
     /**
      * A local file that is ready for upload.
      *
      * @param checksum CRC32C of all that was written
-     * @param day for a file that was split by time, its day since 1970, or null for rows without a time
+     * @param day for a file that was split by time, its day since 1970, or {@link #OTHER_DAYS}, or null for rows without a time
+     * @param isFull whether its footer is so large that merging it again would gain little, however few bytes it has
      */
     record Written(
             Path path,
@@ -22,7 +32,8 @@ public interface ParquetFiles {
             int checksum,
             long rowCount,
             List<ColumnBounds> bounds,
-            @Nullable Integer day) {
+            @Nullable Integer day,
+            boolean isFull) {
         public CheckedFile file() {
             return new CheckedFile(path, sizeBytes, checksum);
         }
@@ -40,6 +51,9 @@ public interface ParquetFiles {
     /** Writes at least one hot row under the table's newest schema, to a path from {@code FileCache.scratchFile}. */
     Written seal(TableDefinition table, HotRows rows);
 
-    /** Rewrites files under the table's newest schema, keeping each row's partition and position. */
+    /**
+     * Rewrites files under the table's newest schema, keeping each row's partition and position. It fails with TOO_LARGE if the
+     * footers of more than two inputs are too much to hold at once.
+     */
     List<Written> merge(TableDefinition table, List<Path> inputs, Merge how);
 }

@@ -39,7 +39,7 @@ final class HeldRows implements AutoCloseable {
             throw SqlState.SERIALIZATION_FAILURE.error(
                     "%s was altered after this block's first write; start a new block".formatted(table.name()));
         }
-        BatchCheck.verify(batch, table.schema());
+        BatchCheck.verify(batch, table.schemas());
         for (int index = 0; index < rows.columnCount(); index++) {
             ColumnBuilder column = rows.column(index);
             int source = batch.indexOf(column.column().fieldId());

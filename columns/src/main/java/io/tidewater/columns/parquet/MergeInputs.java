@@ -1,0 +1,154 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.vector.Extent;
+import io.tidewater.columns.vector.Values;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.spi.table.TableDefinition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.parquet.format.Encoding;
+
+/** The open files of one merge, which it cuts into slices. */
+final class MergeInputs implements AutoCloseable {
+    /** Their footers stay on the heap, at some hundred bytes for each column of each row group. */
+    private static final int MAX_CHUNKS = 2 * OutputFile.MAX_CHUNKS;
+
+    /** As it is stored, as it is loaded, and the room that it grows into. */
+    private static final int COLUMN_COPIES = 3;
+
+    private record Page(int order, PageRun run, Extent key, long encodedBytes, long heapBytes) {}
+
+    private final TableDefinition table;
+    private final List<FileSource> files = new ArrayList<>();
+    private final List<PageRun> groups = new ArrayList<>();
+    private final PageDecoder decoder = PageDecoder.take();
+
+    /** Those that have a value in some row. */
+    private final BitSet fields = new BitSet();
+
+    private long chunkCount;
+
+    MergeInputs(TableDefinition table) {
+        this.table = table;
+    }
+
+    void add(Path path) throws IOException {
+        FileSource file = new FileSource(path);
+        files.add(file);
+        Footer footer = Footer.read(file);
+        for (Footer.Group group : footer.groups) {
+            Footer.Pages pages = footer.pagesOf(group, file);
+            groups.add(new PageRun(file, footer, group, pages, 0, pages.count()));
+            chunkCount += group.chunks.size();
+            for (int column = 0; column < group.chunks.size(); column++) {
+                if (!group.chunks.get(column).extent().equals(Extent.Special.EMPTY)) {
+                    fields.set(footer.columns.get(column).fieldId());
+                }
+            }
+        }
+    }
+
+    void requireRoom() {
+        if (chunkCount > MAX_CHUNKS) {
+            throw new TidewaterException(ErrorCode.TOO_LARGE, "The files have too many row groups for one merge");
+        }
+    }
+
+    FileColumns columns() {
+        return FileColumns.of(table, fields);
+    }
+
+    /**
+     * Takes pages in order of their least key, so that each slice holds nearly all rows of a range of keys. Every page is
+     * in exactly one slice, whatever the order. A slice takes at most {@code maxBytes} of heap, unless it is one page.
+     */
+    List<Slice> slices(long maxBytes) throws IOException {
+        // Older rows first, so that each key's rows stay close to the order of their times.
+        groups.sort((left, right) -> timesOf(left).compareLower(timesOf(right)));
+        int sortFieldId = table.keyColumn().isPresent() ? table.keyFieldId() : table.timeFieldId();
+        List<Page> pages = new ArrayList<>();
+        for (PageRun group : groups) {
+            addPages(group, group.footer().indexOf(sortFieldId), pages);
+        }
+        pages.sort((left, right) -> left.key().compareLower(right.key()));
+        long limit = Slice.evenLimit(pages.stream().mapToLong(Page::heapBytes).sum(), maxBytes);
+        List<Slice> slices = new ArrayList<>();
+        for (int start = 0, end; start < pages.size(); start = end) {
+            long bytes = pages.get(start).heapBytes();
+            for (end = start + 1; end < pages.size() && bytes + pages.get(end).heapBytes() <= limit; end++) {
+                bytes += pages.get(end).heapBytes();
+            }
+            slices.add(sliceOf(pages.subList(start, end), bytes));
+        }
+        return slices;
+    }
+
+    private Slice sliceOf(List<Page> pages, long heapBytes) {
+        List<PageRun> runs = PageRun.joined(pages.stream()
+                .sorted(Comparator.comparingInt(Page::order))
+                .map(Page::run)
+                .toList());
+        return new Slice(
+                runs.stream().mapToInt(PageRun::rowCount).sum(),
+                pages.stream().mapToLong(Page::encodedBytes).sum(),
+                heapBytes,
+                () -> (fieldId, into, afterPart) -> {
+                    for (PageRun run : runs) {
+                        decoder.read(run, fieldId, into, afterPart);
+                    }
+                });
+    }
+
+    /** Sorting puts like values side by side, so a page's text is measured, and not taken from its group's average. */
+    private void addPages(PageRun group, int keyColumn, List<Page> pages) throws IOException {
+        int columnCount = group.footer().columns.size();
+        long[] textBytes = new long[group.to()];
+        long[] widestBytes = new long[group.to()];
+        long otherBytes = group.group().uncompressedBytes;
+        for (int column = 0; column < columnCount; column++) {
+            ColumnType type = group.footer().columns.get(column).type();
+            if (!Values.isBinary(type)) {
+                continue;
+            }
+            boolean isPlain = group.group().chunks.get(column).encoding() == Encoding.PLAIN;
+            long dictionaryBytes = decoder.plainBytes(group, column, group.dictionaryOf(column));
+            for (int page = 0; page < group.to(); page++) {
+                PageRun one = group.withPages(page, page + 1);
+                long bytes = isPlain ? decoder.plainBytes(one, column, one.dataOf(column)) : 0;
+                textBytes[page] += bytes;
+                otherBytes -= bytes;
+                // Each run of pages loads the dictionary anew.
+                widestBytes[page] = Math.max(widestBytes[page], COLUMN_COPIES * bytes + dictionaryBytes);
+            }
+        }
+        for (int page = 0; page < group.to(); page++) {
+            int rows = group.pages().rows(page);
+            long encodedBytes = textBytes[page]
+                    + Math.max(0, otherBytes) * rows / group.group().rows
+                    + (long) columnCount * ChunkEncoder.PAGE_HEAP_BYTES;
+            pages.add(new Page(
+                    pages.size(),
+                    group.withPages(page, page + 1),
+                    keyColumn < 0 ? Extent.Special.UNKNOWN : group.extentOf(keyColumn, page),
+                    encodedBytes,
+                    encodedBytes + widestBytes[page] + (long) Slice.ROW_BYTES * rows));
+        }
+    }
+
+    private Extent timesOf(PageRun run) {
+        int time = run.footer().indexOf(table.timeFieldId());
+        return time < 0 ? Extent.Special.UNKNOWN : run.group().chunks.get(time).extent();
+    }
+
+    @Override
+    public void close() {
+        decoder.close();
+        files.forEach(FileSource::close);
+    }
+}

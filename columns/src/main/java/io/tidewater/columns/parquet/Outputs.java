@@ -1,0 +1,68 @@
+package io.tidewater.columns.parquet;
+
+import io.tidewater.columns.parquet.ChunkEncoder.Chunk;
+import io.tidewater.spi.lake.ParquetFiles.Written;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** The files that one pass over some rows writes, with one open for each day. Closing deletes unfinished work. */
+final class Outputs implements AutoCloseable {
+    /** Whatever its size. */
+    static final long ONE_FILE = Long.MAX_VALUE;
+
+    private final FileColumns columns;
+    private final Supplier<Path> newPath;
+    private final long targetBytes;
+    private final boolean synced;
+    private final Map<Long, OutputFile> openByDay = new TreeMap<>();
+    private final List<Written> written = new ArrayList<>();
+    private final List<Path> unclaimed = new ArrayList<>();
+
+    /** @param synced whether each row group goes to the disk as it is written */
+    Outputs(FileColumns columns, Supplier<Path> newPath, long targetBytes, boolean synced) {
+        this.columns = columns;
+        this.newPath = newPath;
+        this.targetBytes = targetBytes;
+        this.synced = synced;
+    }
+
+    void add(Layout.Group group, List<Chunk> chunks) throws IOException {
+        OutputFile file = openByDay.get(group.day());
+        if (file == null) {
+            unclaimed.add(newPath.get());
+            file = new OutputFile(unclaimed.getLast(), columns);
+            openByDay.put(group.day(), file);
+        }
+        file.addRowGroup(group.rowCount(), chunks, synced);
+        if (targetBytes != ONE_FILE && (file.sizeBytes() >= targetBytes || !file.hasRoom())) {
+            finish(group.day());
+        }
+    }
+
+    /** The files then belong to the caller. */
+    List<Written> finish() throws IOException {
+        for (long day : List.copyOf(openByDay.keySet())) {
+            finish(day);
+        }
+        unclaimed.clear();
+        return written;
+    }
+
+    private void finish(long day) throws IOException {
+        written.add(Objects.requireNonNull(openByDay.remove(day)).finish(day == Days.NONE ? null : (int) day));
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (Path path : unclaimed) {
+            Files.deleteIfExists(path);
+        }
+    }
+}
