@@ -12,6 +12,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FailingDiskTest {
     @Test
+    void aBacklogDrainsThroughADiskWithRoomForLittleOfIt(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "compaction.enabled", "false")) {
+            cluster.node(0).files().freeBytes = 300_000;
+            for (int batch = 0; batch < 16; batch++) {
+                cluster.log.write(0, new long[1_000]);
+            }
+            cluster.writeDurably(0, 1);
+            cluster.assertAllDurable();
+        }
+    }
+
+    @Test
     void aSealOrMergeThatTheDiskDamagesIsMadeAgain(@TempDir Path directory) {
         try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
             FakeFiles files = cluster.node(0).files();

@@ -63,7 +63,7 @@ final class HotLog implements HotTier, SealSource {
     }
 
     @Override
-    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         if (backlogBytes(tableId) == 0) {
             return CompletableFuture.completedFuture(new Unsealed(List.of(), pin(tableId, PositionRanges.EMPTY)));
         }
@@ -72,7 +72,7 @@ final class HotLog implements HotTier, SealSource {
         // A platform thread, since reading a long backlog waits for the disk in page faults.
         Thread.ofPlatform().name("log-unsealed").daemon().start(() -> {
             try {
-                Unsealed unsealed = node.reader().unsealed(tableId, marks, maxBytes);
+                Unsealed unsealed = node.reader().unsealed(tableId, marks, limit);
                 if (!answer.complete(unsealed)) {
                     unsealed.close();
                 }

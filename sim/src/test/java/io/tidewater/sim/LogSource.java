@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 /** A simulated node's log, as its sealer meets it. It may be called only while the node runs. */
 record LogSource(SimNode node) implements SealSource {
     @Override
-    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
-        return CompletableFuture.completedFuture(node.log().reader().unsealed(TABLE, after, maxBytes));
+    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
+        return CompletableFuture.completedFuture(node.log().reader().unsealed(TABLE, after, limit));
     }
 
     @Override

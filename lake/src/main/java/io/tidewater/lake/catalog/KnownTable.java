@@ -114,6 +114,7 @@ final class KnownTable {
         if (known != null) {
             leastVersion = Math.max(leastVersion - 1, known.version());
             newest = null;
+            known.release();
             remembered.clear();
         }
     }

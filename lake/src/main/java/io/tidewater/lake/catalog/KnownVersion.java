@@ -8,10 +8,12 @@ import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.spi.lake.DataFile;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -34,12 +36,23 @@ public final class KnownVersion {
     private final Root root;
     private final ManifestCache cache;
     private final long[] sharedBoundary;
+    private final Set<String> residentKeys;
     private final Map<String, List<FileEntry>> resident = new ConcurrentHashMap<>();
 
     /** This root and the last few that this node knew, newest first. */
     private final List<Root> recent;
 
     KnownVersion(Root root, @Nullable KnownVersion previous, Map<String, List<FileEntry>> parsed, ManifestCache cache) {
+        this(root, previous, parsed, cache, cache.admit(root.table(), smallManifests(root)));
+    }
+
+    private KnownVersion(
+            Root root,
+            @Nullable KnownVersion previous,
+            Map<String, List<FileEntry>> parsed,
+            ManifestCache cache,
+            Set<String> residentKeys) {
+        this.residentKeys = residentKeys;
         this.root = root;
         this.cache = cache;
         this.sharedBoundary = root.boundary().clone();
@@ -87,7 +100,12 @@ public final class KnownVersion {
 
     /** A copy that keeps no other root alive. */
     KnownVersion alone() {
-        return new KnownVersion(root, null, resident, cache);
+        return new KnownVersion(root, null, resident, cache, residentKeys);
+    }
+
+    /** The table is gone. */
+    void release() {
+        cache.release(root.table().id());
     }
 
     long[] sharedBoundary() {
@@ -162,10 +180,20 @@ public final class KnownVersion {
 
     /**
      * Manifests double in size as they age, so a version has only a few small ones. A backfill can put thousands of
-     * files beside today's, so those that compaction has yet to finish count as small for longer.
+     * files beside today's, so those that compaction has yet to finish count as small for longer. Fresh
+     * files come first, and then the newest rows, in case the node has no room for all.
      */
-    private static boolean isResident(ManifestRef ref) {
-        return ref.files() <= (ref.shelf().settled() ? RESIDENT_FILES : RESIDENT_UNSETTLED_FILES);
+    private static List<ManifestRef> smallManifests(Root root) {
+        return root.manifests().stream()
+                .filter(ref -> ref.files() <= (ref.shelf().settled() ? RESIDENT_FILES : RESIDENT_UNSETTLED_FILES))
+                .sorted(Comparator.comparing((ManifestRef ref) ->
+                                ref.shelf().byDay() || ref.shelf().settled())
+                        .thenComparingLong(ref -> -ref.lastSourceVersion()))
+                .toList();
+    }
+
+    private boolean isResident(ManifestRef ref) {
+        return residentKeys.contains(ref.key());
     }
 
     @Nullable

@@ -22,6 +22,9 @@ import java.util.Map;
 final class SavedVersion {
     private static final long INTERVAL_MILLIS = 10_000;
 
+    /** Parsing takes several times the size. Releases before 0.4.0 saved bounds for every column, without any limit. */
+    private static final int MAX_HEAP_DIVISOR = 12;
+
     /** @param manifests by key, the entries of those that were in memory */
     record Content(Root root, Map<String, List<FileEntry>> manifests) {}
 
@@ -63,6 +66,9 @@ final class SavedVersion {
     /** Gives the catalog the saved version, if there is one. A damaged one is discarded, and so reported once. */
     void loadInto(NodeCatalog catalog) {
         try {
+            if (Files.size(file) > Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR) {
+                throw new IOException("It is too large for this node's heap");
+            }
             byte[] bytes = SideFile.VERSION.unwrap(file.toString(), Files.readAllBytes(file));
             Content content = Records.fromBytes(bytes, Content.class);
             catalog.adopt(content.root(), content.manifests());

@@ -44,7 +44,8 @@ public final class Uploader {
     /** Gives each attempt a new name, so an object that a failed one leaves behind is an ordinary orphan. */
     public DataFile upload(
             long tableId, long basis, int level, ParquetFiles.Written written, ObjectStore.Priority priority) {
-        String key = Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, nodeId);
+        String key =
+                Keys.dataFile(tableId, basis, ThreadLocalRandom.current().nextLong(), level, written.isFull(), nodeId);
         store.at(priority).putFile(key, written.file(), Deadline.afterMillis(timeoutMillis(written.sizeBytes())));
         try {
             cache.adopt(key, written.path());

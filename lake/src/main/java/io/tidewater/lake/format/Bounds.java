@@ -4,8 +4,11 @@ import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.lake.ColumnBounds;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.table.TableDefinition;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file's column bounds. */
@@ -20,6 +23,10 @@ public final class Bounds {
 
         public long lastDay() {
             return Math.floorDiv(upper, MICROS_PER_DAY);
+        }
+
+        public long dayCount() {
+            return lastDay() - firstDay() + 1;
         }
 
         public Times with(Times other) {
@@ -37,6 +44,15 @@ public final class Bounds {
             }
         }
         return null;
+    }
+
+    /** By field ID, whether its bounds are kept. Earlier releases listed all. Those of UUIDs mark a file of 0.2.0 as outdated. */
+    static IntPredicate keptOf(TableDefinition table) {
+        BitSet uuids = new BitSet();
+        table.schema()
+                .columns()
+                .forEach(column -> uuids.set(column.fieldId(), column.type().equals(ColumnType.UUID)));
+        return fieldId -> ColumnBounds.isListed(table, fieldId) || uuids.get(fieldId);
     }
 
     /** A whole number of either width, since a column may have been widened after the file was written. */

@@ -1,6 +1,7 @@
 package io.tidewater.lake.format;
 
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.table.TableDefinition;
 
 /**
@@ -12,10 +13,10 @@ import io.tidewater.spi.table.TableDefinition;
  */
 public record FileEntry(DataFile file, int day, long sourceVersion, long addedVersion) {
     /** The file may hold any times, and is unpartitioned in Iceberg. */
-    public static final int UNSPLIT = Integer.MIN_VALUE;
+    public static final int UNSPLIT = ParquetFiles.OTHER_DAYS;
 
     /** The file is in the partition of rows without a time. */
-    public static final int NULL_DAY = Integer.MIN_VALUE + 1;
+    public static final int NULL_DAY = UNSPLIT + 1;
 
     public String key() {
         return file.key();
@@ -25,10 +26,17 @@ public record FileEntry(DataFile file, int day, long sourceVersion, long addedVe
         return day > NULL_DAY;
     }
 
-    /** Whether compaction has finished with this file. */
+    public boolean isLarge(long settledBytes) {
+        return file.sizeBytes() >= settledBytes || Keys.isFull(file);
+    }
+
+    /** Whether compaction has finished with this file. A merged one that is still spread over too many days stays so. */
     public boolean isSettled(TableDefinition table, long settledBytes) {
         return file.level() > 0
-                && file.sizeBytes() >= settledBytes
-                && (day != UNSPLIT || table.timeColumn().isEmpty());
+                && isLarge(settledBytes)
+                && (day != UNSPLIT
+                        || table.timeColumn()
+                                .map(time -> Bounds.times(file, time).dayCount() > ParquetFiles.MAX_DAYS)
+                                .orElse(true));
     }
 }

@@ -87,17 +87,31 @@ public final class Keys {
      * range of keys, and names that only rise would all fall in the last, so files are spread over 256 folders.
      */
     public static String dataFile(long tableId, long basis, long nonce, int level, String writer) {
+        return dataFile(tableId, basis, nonce, level, false, writer);
+    }
+
+    /** The level of a merged file whose footer is full has a leading zero. */
+    public static String dataFile(long tableId, long basis, long nonce, int level, boolean isFull, String writer) {
         String plainWriter = PLAIN_NAME.matcher(writer).matches() ? writer : "";
-        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce) + "-" + level + "-"
-                + plainWriter + PARQUET;
+        return table(tableId) + "data/" + HEX.toHexDigits((byte) nonce) + "/" + stem(basis, nonce)
+                + (isFull && level > 0 ? "-0" : "-") + level + "-" + plainWriter + PARQUET;
     }
 
     public static DataFile describe(String key, long sizeBytes, long rowCount, List<ColumnBounds> bounds) {
-        int levelStart = key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1 + 16 + 1;
+        int levelStart = levelStart(key);
         int levelEnd = key.indexOf('-', levelStart);
         int level = Integer.parseInt(key, levelStart, levelEnd, 10);
         String writer = key.substring(levelEnd + 1, key.length() - PARQUET.length());
         return new DataFile(key, sizeBytes, rowCount, level, writer, bounds);
+    }
+
+    /** See {@link io.tidewater.spi.lake.ParquetFiles.Written#isFull}. */
+    public static boolean isFull(DataFile file) {
+        return file.level() > 0 && file.key().charAt(levelStart(file.key())) == '0';
+    }
+
+    private static int levelStart(String key) {
+        return key.lastIndexOf('/') + 1 + VERSION_DIGITS + 1 + 16 + 1;
     }
 
     /** Whether this class made the name, and it has a version. Other objects are never collected. */

@@ -65,7 +65,7 @@ public final class ManifestCodec {
 
     public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
         List<FileEntry> entries = new ArrayList<>(ref.files());
-        try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table.id(), ref))) {
+        try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table, ref))) {
             reader.forEach(entries::add);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

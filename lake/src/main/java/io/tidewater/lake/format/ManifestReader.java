@@ -1,10 +1,12 @@
 package io.tidewater.lake.format;
 
 import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.DatumReader;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class ManifestReader implements DatumReader<FileEntry> {
     private final String keyPrefix;
     private final ManifestRef ref;
+    private final IntPredicate isKept;
     private List<Schema.Field> fields = List.of();
 
     // The entry that is being read.
@@ -32,8 +35,9 @@ final class ManifestReader implements DatumReader<FileEntry> {
     /** By field ID, its place in {@code bounds}. */
     private int[] places = new int[0];
 
-    ManifestReader(long tableId, ManifestRef ref) {
-        this.keyPrefix = Keys.table(tableId);
+    ManifestReader(TableDefinition table, ManifestRef ref) {
+        this.keyPrefix = Keys.table(table.id());
+        this.isKept = Bounds.keptOf(table);
         this.ref = ref;
     }
 
@@ -50,6 +54,7 @@ final class ManifestReader implements DatumReader<FileEntry> {
         day = ref.shelf().byDay() ? FileEntry.NULL_DAY : FileEntry.UNSPLIT;
         bounds.clear();
         readFields(fields, in);
+        bounds.removeIf(column -> !isKept.test(column.fieldId()));
         String key = location.substring(location.lastIndexOf(keyPrefix));
         return new FileEntry(
                 Keys.describe(key, sizeBytes, rowCount, List.copyOf(bounds)), day, sourceVersion, addedVersion);

@@ -30,6 +30,7 @@ public final class SealQueue {
     /** How soon a table without new rows is asked for records that have none. */
     static final long PROBE_MILLIS = 1_000;
 
+    private static final long MIN_TAKE_BYTES = 64 << 10;
     private static final long RETRY_MILLIS = 100;
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -69,11 +70,21 @@ public final class SealQueue {
     private long rowsSinceMillis = NEVER;
     private long lastTakeMillis;
     private long pausedUntilMillis;
+    private long takeBytes;
 
     public SealQueue(LakeSettings settings, long nowMillis) {
         this.settings = settings;
         this.lastTakeMillis = nowMillis - PROBE_MILLIS;
         this.pausedUntilMillis = nowMillis;
+        this.takeBytes = settings.sealMaxBytes();
+    }
+
+    /**
+     * The most that the next seal should take. It halves when one fails, since a disk that the log has filled may have room for
+     * a smaller file, and only seals empty the log.
+     */
+    public long takeBytes() {
+        return takeBytes;
     }
 
     /** Someone waits for the rows that are replicated now. */
@@ -153,11 +164,14 @@ public final class SealQueue {
 
     public void uploaded(long sealId, Change.Append append) {
         find(sealId).ifPresent(seal -> seal.uploaded = append);
+        takeBytes = Math.min(settings.sealMaxBytes(), 2 * takeBytes);
     }
 
     /** The seal's file could not be made. */
     public void failed(long sealId, long nowMillis) {
-        if (find(sealId).isPresent()) {
+        Seal failed = find(sealId).orElse(null);
+        if (failed != null) {
+            takeBytes = Math.min(takeBytes, Math.max(MIN_TAKE_BYTES, Math.min(takeBytes, failed.bytes) / 2));
             seals.removeIf(seal -> seal.id >= sealId);
             urgent = true;
             pausedUntilMillis = nowMillis + PROBE_MILLIS;

@@ -1,17 +1,22 @@
 package io.tidewater.lake.seal;
 
-import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.commit.Uploader;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
+import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -25,6 +30,26 @@ public final class SealWriter implements AutoCloseable {
     /** Someone is likely to be waiting for a file as small as this. */
     private static final long URGENT_BYTES = 4 << 20;
 
+    /** With the others that are pinned at once, a seal's records stay within about a step of the node's memory. */
+    private static final int STEP_BYTES_PER_RECORD = 1_280;
+
+    /** Bounds a seal's time and its footer, when narrow rows share it with wide ones. */
+    private static final long MAX_CELLS = 256 << 20;
+
+    /** Leave to pin one seal's records. Any thread may close it, more than once. */
+    final class Place implements AutoCloseable {
+        private final AtomicBoolean closed = new AtomicBoolean();
+
+        @Override
+        public void close() {
+            if (!closed.getAndSet(true)) {
+                places.release();
+            }
+        }
+    }
+
+    private final Semaphore places;
+    private final long maxRecords;
     private final ParquetFiles parquet;
     private final Uploader uploader;
     private final UploadTurns turns = new UploadTurns(Threads::nowMillis);
@@ -36,35 +61,65 @@ public final class SealWriter implements AutoCloseable {
     public SealWriter(NodeContext node, ParquetFiles parquet, Uploader uploader) {
         this.parquet = parquet;
         this.uploader = uploader;
-        this.encoders = Threads.platform("lake-seal", Math.clamp(node.cores() / 2, 2, 4));
+        int encoderCount = Math.clamp(node.cores() / 2, 2, 4);
+        this.encoders = Threads.platform("lake-seal", encoderCount);
+        this.places = new Semaphore(encoderCount + 1, true);
+        this.maxRecords = Math.max(1, node.memory().stepBytes() / STEP_BYTES_PER_RECORD);
         this.files = node.metrics().counter("lake_sealed_files_total", "Files sealed and uploaded");
         this.rows = node.metrics().counter("lake_sealed_rows_total", "Rows in those files");
         this.bytes = node.metrics().counter("lake_sealed_bytes_total", "Bytes in those files");
     }
 
+    SealSource.Limit limitOf(TableDefinition table, long maxBytes) {
+        return new SealSource.Limit(
+                maxBytes, maxRecords, MAX_CELLS / table.schema().lastFieldId());
+    }
+
+    /** Waits in turn with the node's other tables, whose backlogs stay in the log meanwhile and take no heap. */
+    Place awaitPlace() {
+        try {
+            places.acquire();
+            return new Place();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "The node is stopping", e);
+        }
+    }
+
+    /** Writes the rows to a local file, if there are any. Then it closes them and the place, whatever the outcome. */
+    CompletableFuture<Optional<ParquetFiles.Written>> encode(
+            TableDefinition table, HotRows hot, @Nullable Place place) {
+        long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
+        CompletableFuture<Optional<ParquetFiles.Written>> encoded = rowCount == 0
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : encoders.supply(() -> Optional.of(counted(parquet.seal(table, hot), rowCount)));
+        return encoded.whenComplete((_, _) -> {
+            try (place) {
+                hot.close();
+            }
+        });
+    }
+
+    private static ParquetFiles.Written counted(ParquetFiles.Written written, long rowCount) {
+        if (written.rowCount() != rowCount) {
+            Uploader.discard(written);
+            throw new IllegalStateException(
+                    "A seal of %d rows made a file of %d".formatted(rowCount, written.rowCount()));
+        }
+        return written;
+    }
+
     /**
-     * Blocks until the rows are in the store, however long an outage lasts, or until they are no longer wanted. It
-     * closes them as soon as they are in a local file. Returns null if there are none.
+     * Blocks until the file is in the store, however long an outage lasts, or until it is no longer wanted.
      *
      * @param trouble hears of each failed upload that is tried again
      */
-    @Nullable
-    DataFile write(TableDefinition table, HotRows hot, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
-        long rowCount = hot.batches().stream().mapToLong(HotBatch::rowCount).sum();
-        if (rowCount == 0) {
-            hot.close();
-            return null;
-        }
-        ParquetFiles.Written written =
-                Deadline.afterMillis(Integer.MAX_VALUE).await(encoders.supply(() -> encode(table, hot)));
+    DataFile store(
+            long tableId, ParquetFiles.Written written, LongSupplier basis, BooleanSupplier wanted, Trouble trouble) {
         try {
-            if (written.rowCount() != rowCount) {
-                throw new IllegalStateException(
-                        "A seal of %d rows made a file of %d".formatted(rowCount, written.rowCount()));
-            }
-            DataFile file = upload(table.id(), written, basis, wanted, trouble);
+            DataFile file = upload(tableId, written, basis, wanted, trouble);
             files.increment();
-            rows.add(rowCount);
+            rows.add(file.rowCount());
             bytes.add(file.sizeBytes());
             return file;
         } finally {
@@ -75,12 +130,6 @@ public final class SealWriter implements AutoCloseable {
     /** Whether the store takes this node's seals too slowly. */
     public boolean isBehind() {
         return turns.isNarrow();
-    }
-
-    private ParquetFiles.Written encode(TableDefinition table, HotRows hot) {
-        try (hot) {
-            return parquet.seal(table, hot);
-        }
     }
 
     private DataFile upload(

@@ -13,8 +13,10 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.LogMark;
+import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.Unsealed;
 import io.tidewater.spi.node.NodeContext;
@@ -25,9 +27,12 @@ import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,9 +72,17 @@ public final class TableSealer implements AutoCloseable {
     private final AtomicBoolean idle = new AtomicBoolean();
     private volatile boolean closed;
 
+    /** Given, and not yet seen by the task. */
+    private final AtomicReference<SealWriter.@Nullable Place> granted = new AtomicReference<>();
+
     // Owned by the task.
     private final SealQueue queue;
     private @Nullable TablePlacement placement;
+    private boolean awaitsPlace;
+
+    /** Held only during a step, unless a seal takes it over. */
+    private SealWriter.@Nullable Place place;
+
     private long markedVersion;
     private long seenBytes;
     private long hurryAtMillis = Long.MAX_VALUE;
@@ -116,6 +129,18 @@ public final class TableSealer implements AutoCloseable {
     }
 
     private long step() {
+        place = granted.getAndSet(null);
+        awaitsPlace &= place == null;
+        try {
+            return advance();
+        } finally {
+            if (place != null) {
+                place.close();
+            }
+        }
+    }
+
+    private long advance() {
         for (Runnable outcome = inbox.poll(); outcome != null; outcome = inbox.poll()) {
             outcome.run();
         }
@@ -144,7 +169,11 @@ public final class TableSealer implements AutoCloseable {
         boolean blocked =
                 !queue.isEmpty() && services.catalog().store().objects().isKnownDown();
         boolean asksLog = queue.shouldTake(load, Threads.nowMillis()) && !blocked;
-        if (asksLog && take(marks(load, known.root()))) {
+        if (asksLog && load.tableBytes() > 0 && place == null) {
+            askForPlace();
+            return BUSY_TICK_MILLIS;
+        }
+        if (asksLog && take(latest.definition(), marks(load, known.root()))) {
             return 0;
         }
         if (load.tableBytes() == 0 && queue.isEmpty()) {
@@ -213,11 +242,30 @@ public final class TableSealer implements AutoCloseable {
         return load.tableBytes() == 0 && queue.isEmpty() ? Map.of() : queue.marks(root);
     }
 
+    /** The task goes on committing earlier seals meanwhile. */
+    private void askForPlace() {
+        if (!awaitsPlace) {
+            awaitsPlace = true;
+            services.threads().supply(services.writer()::awaitPlace).thenAccept(given -> {
+                granted.set(given);
+                if (closed) {
+                    given.close();
+                }
+                task.wake();
+            });
+        }
+    }
+
     /** Returns whether the log had anything. */
-    private boolean take(Map<Integer, LogMark> marks) {
-        Unsealed unsealed = Deadline.afterMillis(Integer.MAX_VALUE)
-                .await(services.source()
-                        .unsealed(tableId, marks, services.settings().sealMaxBytes()));
+    private boolean take(TableDefinition table, Map<Integer, LogMark> marks) {
+        SealSource.Limit limit = services.writer().limitOf(table, queue.takeBytes());
+        Unsealed unsealed =
+                Deadline.afterMillis(Integer.MAX_VALUE).await(services.source().unsealed(tableId, marks, limit));
+        if (place == null && !unsealed.rows().batches().isEmpty()) {
+            // They came after the backlog was read as empty, and must wait for a place like any others.
+            unsealed.close();
+            return true;
+        }
         // Read after the take, so that the schema is no older than any batch's.
         ClusterState state = services.cluster().state();
         TablePlacement latest = state.tables().get(tableId);
@@ -232,7 +280,11 @@ public final class TableSealer implements AutoCloseable {
                 .sum();
         long sealId = queue.taken(spans, bytes, Threads.nowMillis());
         revision = latest.definition().revision();
-        services.threads().execute(() -> write(sealId, latest.definition(), spans, unsealed));
+        if (unsealed.isCutShort() && bytes < services.settings().sealMaxBytes() / 2) {
+            // What is left may never reach the size at which it would be due.
+            queue.hurry();
+        }
+        write(sealId, latest.definition(), spans, unsealed);
         return true;
     }
 
@@ -242,17 +294,30 @@ public final class TableSealer implements AutoCloseable {
                 / Math.max(1, hot.batch().rowCount());
     }
 
+    /** Only the deltas' bytes outlast the encoding, since the upload may wait out an outage. */
     private void write(long sealId, TableDefinition table, List<Change.Span> spans, Unsealed unsealed) {
-        try {
-            DataFile file =
-                    services.writer().write(table, unsealed.rows(), this::knownVersion, () -> !closed, uploading);
-            uploading.succeeded();
-            Change.Append append = new Change.Append(spans, StateCodec.encode(unsealed.deltas()), file);
-            post(() -> queue.uploaded(sealId, append));
-        } catch (RuntimeException e) {
-            uploading.failed(e);
-            post(() -> queue.failed(sealId, Threads.nowMillis()));
-        }
+        CompletableFuture<Optional<ParquetFiles.Written>> encoded =
+                services.writer().encode(table, unsealed.rows(), place);
+        place = null;
+        List<PartitionState> deltas = unsealed.deltas();
+        encoded.thenCombineAsync(
+                        services.threads().supply(() -> StateCodec.encode(deltas)),
+                        (written, state) -> new Change.Append(
+                                spans, state, written.map(this::store).orElse(null)),
+                        services.threads())
+                .whenComplete((append, failure) -> {
+                    if (failure == null) {
+                        uploading.succeeded();
+                        post(() -> queue.uploaded(sealId, append));
+                    } else {
+                        uploading.failed(failure);
+                        post(() -> queue.failed(sealId, Threads.nowMillis()));
+                    }
+                });
+    }
+
+    private DataFile store(ParquetFiles.Written written) {
+        return services.writer().store(tableId, written, this::knownVersion, () -> !closed, uploading);
     }
 
     private long knownVersion() {
@@ -286,6 +351,10 @@ public final class TableSealer implements AutoCloseable {
     public void close() {
         closed = true;
         task.close();
+        SealWriter.Place unused = granted.getAndSet(null);
+        if (unused != null) {
+            unused.close();
+        }
         uploading.close();
         committing.close();
     }

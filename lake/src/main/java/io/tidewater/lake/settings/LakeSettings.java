@@ -30,7 +30,9 @@ public record LakeSettings(
             "250ms",
             "While one file is on its way to the catalog, waits for durable within this time share the next.");
     private static final Setting<Long> MANIFEST_CACHE = Setting.bytes(
-            "catalog.cache_bytes", "64MiB", "Heap for the parsed manifests of tables with thousands of files.");
+            "catalog.cache_bytes",
+            "64MiB",
+            "Heap for the parsed manifests of tables with thousands of files. Unless it is set, at most an eighth of the heap.");
     private static final Setting<Long> SNAPSHOT_RETENTION = Setting.millis(
             "catalog.snapshot_retention",
             "1h",
@@ -82,7 +84,11 @@ public record LakeSettings(
                 settings.get(SEAL_MAX_BYTES),
                 settings.get(SEAL_INTERVAL),
                 settings.get(SEAL_GAP),
-                settings.get(MANIFEST_CACHE),
+                settings.has(MANIFEST_CACHE)
+                        ? settings.get(MANIFEST_CACHE)
+                        : Math.min(
+                                settings.get(MANIFEST_CACHE),
+                                Runtime.getRuntime().maxMemory() / 8),
                 settings.get(SNAPSHOT_RETENTION),
                 settings.get(COMPACTION_ENABLED),
                 settings.get(FAN_IN),

@@ -16,6 +16,7 @@ import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.task.Task;
 import io.tidewater.spi.task.Threads;
 import io.tidewater.spi.task.Trouble;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +40,7 @@ final class Compactor implements AutoCloseable {
     private static final int LATENESS_DIVISOR = 16;
 
     private static final int JOBS_PER_LANE = 2;
+    private static final int NAMED_FILES = 4;
     private static final long FAILED_WORKER_MILLIS = 1_000;
 
     /** A merge may take hours, so its worker is asked meanwhile whether it can still be reached. */
@@ -47,32 +49,41 @@ final class Compactor implements AutoCloseable {
     private static final long PROBE_TIMEOUT_MILLIS = 10_000;
     private static final long SILENT_WORKER_MILLIS = 60_000;
 
+    /** @param timeLimit of the call */
     private record Running(
-            MergePolicy.Job job, String worker, long basis, CompletableFuture<?> call, CompletableFuture<?> done) {}
+            MergePolicy.Job job,
+            Setbacks.Worker worker,
+            long basis,
+            Deadline timeLimit,
+            CompletableFuture<MergeWorker.Merged> call,
+            CompletableFuture<?> done) {}
 
     private final CommitterTerm duty;
     private final MergePolicy policy;
     private final Expirer expirer;
     private final Task task;
     private final Trouble merging;
+    private final Trouble parking;
     private volatile long debtBytes;
     private volatile long oldestBasis = Long.MAX_VALUE;
 
     // Owned by the task.
     private final OutdatedFiles outdated = new OutdatedFiles();
+    private final Setbacks setbacks = new Setbacks();
     private final List<Running> running = new ArrayList<>();
     private long seenVersion;
     private long changedMillis;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
-    /** By manifest, the files that are not settled. */
-    private Map<String, List<FileEntry>> unsettled = Map.of();
+    /** By manifest, the files that are not settled. A small table has one for each day, so they can be read again. */
+    private SoftReference<Map<String, List<FileEntry>>> unsettled = new SoftReference<>(Map.of());
 
     Compactor(CommitterTerm duty) {
         this.duty = duty;
         this.expirer = new Expirer(duty);
         this.policy = new MergePolicy(duty.settings());
         this.merging = duty.node().background().trouble("Merging files", duty.tableId());
+        this.parking = duty.node().background().trouble("Merging files whose workers keep dying", duty.tableId());
         Task.Step round = duty.pinned(this::round);
         this.task = duty.task("Applying retention and planning merges", () -> {
                     // Before the version is chosen, so that it holds the results of the jobs that are forgotten here.
@@ -100,55 +111,87 @@ final class Compactor implements AutoCloseable {
     private void reap() {
         Map<String, Member> members = duty.cluster().state().members();
         for (Running job : List.copyOf(running)) {
-            Member worker = members.get(job.worker());
+            Member worker = members.get(job.worker().nodeId());
             if (worker == null || worker.state() == Member.State.DOWN || worker.state() == Member.State.GONE) {
                 job.call().completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "The worker is down"));
             }
             if (job.done().isDone()) {
                 running.remove(job);
-                if (!job.done().isCompletedExceptionally()) {
-                    merging.succeeded();
+                if (job.done().isCompletedExceptionally()) {
+                    noteFailure(job, TidewaterException.from(job.done().exceptionNow()));
                 } else {
-                    TidewaterException failure =
-                            TidewaterException.from(job.done().exceptionNow());
-                    if (failure.code() != ErrorCode.OVERLOADED) {
-                        merging.failed(new TidewaterException(
-                                failure.code(),
-                                "On node %s: %s".formatted(job.worker(), failure.getMessage()),
-                                failure));
-                    }
-                    boolean silent = failure.code() == ErrorCode.TIMEOUT;
-                    long pauseMillis = silent && job.call().isCompletedExceptionally()
-                            ? SILENT_WORKER_MILLIS
-                            : FAILED_WORKER_MILLIS;
-                    avoidedUntilMillis.merge(job.worker(), Threads.nowMillis() + pauseMillis, Math::max);
+                    merging.succeeded();
+                    setbacks.succeeded(job.job());
                 }
             }
         }
         avoidedUntilMillis.values().removeIf(untilMillis -> Threads.nowMillis() >= untilMillis);
     }
 
+    private void noteFailure(Running job, TidewaterException failure) {
+        long nowMillis = Threads.nowMillis();
+        boolean answered = !job.call().isCompletedExceptionally();
+        ErrorCode code = failure.code();
+        if (answered && (code == ErrorCode.TOO_LARGE || code == ErrorCode.OVERLOADED)) {
+            // The worker's heap or its cache has no room for all the inputs.
+            setbacks.tooLarge(job.job(), nowMillis);
+            if (job.job().inputs().size() > 2) {
+                return;
+            }
+        } else if (!answered && job.timeLimit().hasPassed()) {
+            setbacks.timedOut(job.job(), nowMillis);
+        } else if (!answered && code != ErrorCode.OVERLOADED) {
+            setbacks.lost(job.job(), job.worker(), nowMillis);
+        }
+        String worker = job.worker().nodeId();
+        if (answered || code != ErrorCode.OVERLOADED) {
+            merging.failed(
+                    new TidewaterException(code, "On node %s: %s".formatted(worker, failure.getMessage()), failure));
+        }
+        long pauseMillis = !answered && code == ErrorCode.TIMEOUT ? SILENT_WORKER_MILLIS : FAILED_WORKER_MILLIS;
+        avoidedUntilMillis.merge(worker, nowMillis + pauseMillis, Math::max);
+    }
+
+    /** Cuts the merges that were too large, leaves out the files that are parked, and names those. */
+    private List<MergePolicy.Job> afterSetbacks(Root root, List<MergePolicy.Job> due, Set<String> parked) {
+        if (parked.isEmpty()) {
+            parking.succeeded();
+        } else {
+            parking.failed(new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "Several nodes died or fell silent while merging these files, so they are left alone for a while: %s (%d in all)"
+                            .formatted(parked.stream().limit(NAMED_FILES).toList(), parked.size())));
+        }
+        return due.stream()
+                .filter(job -> job.inputs().stream().noneMatch(input -> parked.contains(input.key())))
+                .flatMap(job -> setbacks.parts(job).stream()
+                        .map(part -> part.size() == job.inputs().size() ? job : policy.job(root, part)))
+                .toList();
+    }
+
     private long round(KnownVersion version) {
         Root root = version.root();
         Set<String> busy = new HashSet<>();
         running.forEach(job -> job.job().inputs().forEach(input -> busy.add(input.key())));
-        List<MergePolicy.Job> jobs = new ArrayList<>();
+        List<MergePolicy.Job> due = new ArrayList<>();
         for (FileEntry entry : expirer.round(version, busy)) {
             busy.add(entry.key());
-            jobs.add(policy.job(root, List.of(entry)));
+            due.add(policy.job(root, List.of(entry)));
         }
         outdated.next(version).stream()
                 .filter(entry -> busy.add(entry.key()))
-                .forEach(entry -> jobs.add(policy.job(root, List.of(entry))));
+                .forEach(entry -> due.add(policy.job(root, List.of(entry))));
         long today = TimeUnit.MILLISECONDS.toDays(System.currentTimeMillis());
         int nodes = duty.cluster().state().members().size();
+        Set<String> parked = setbacks.parked(Threads.nowMillis());
         if (duty.settings().compactionEnabled()) {
             List<FileEntry> free = unsettledFiles(version)
-                    .filter(entry -> !busy.contains(entry.key()))
+                    .filter(entry -> !busy.contains(entry.key()) && !parked.contains(entry.key()))
                     .toList();
             policy.setTrickling(duty.committer().isTrickling());
-            jobs.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
+            due.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
         }
+        List<MergePolicy.Job> jobs = afterSetbacks(root, due, parked);
         if (jobs.isEmpty() && running.isEmpty()) {
             merging.succeeded();
         }
@@ -169,7 +212,8 @@ final class Compactor implements AutoCloseable {
             seenVersion = root.version();
             changedMillis = Threads.nowMillis();
         }
-        return jobs.isEmpty() && running.isEmpty() && !outdated.isSearching() ? idleMillis(root) : ROUND_MILLIS;
+        boolean isIdle = jobs.isEmpty() && running.isEmpty() && parked.isEmpty() && !outdated.isSearching();
+        return isIdle ? idleMillis(root) : ROUND_MILLIS;
     }
 
     private long idleMillis(Root root) {
@@ -180,7 +224,7 @@ final class Compactor implements AutoCloseable {
     }
 
     private Stream<FileEntry> unsettledFiles(KnownVersion version) {
-        Map<String, List<FileEntry>> last = unsettled;
+        Map<String, List<FileEntry>> last = Objects.requireNonNullElse(unsettled.get(), Map.of());
         Map<String, List<FileEntry>> now = new HashMap<>();
         Deadline deadline = Deadline.afterMillis(CommitterTerm.STORE_TIMEOUT_MILLIS);
         for (ManifestRef ref : version.root().manifests()) {
@@ -190,7 +234,7 @@ final class Compactor implements AutoCloseable {
                         Objects.requireNonNullElseGet(last.get(ref.key()), () -> version.entries(ref, deadline)));
             }
         }
-        unsettled = now;
+        unsettled = new SoftReference<>(now);
         return now.values().stream().flatMap(List::stream);
     }
 
@@ -200,7 +244,7 @@ final class Compactor implements AutoCloseable {
     private Optional<String> chooseWorker(MergePolicy.Job job) {
         Map<String, Long> load = running.stream()
                 .filter(other -> MergeWorker.isLarge(other.job()) == MergeWorker.isLarge(job))
-                .collect(Collectors.groupingBy(Running::worker, Collectors.counting()));
+                .collect(Collectors.groupingBy(other -> other.worker().nodeId(), Collectors.counting()));
         Map<String, Long> cachedBytes = job.inputs().stream()
                 .map(FileEntry::file)
                 .collect(Collectors.groupingBy(DataFile::writer, Collectors.summingLong(DataFile::sizeBytes)));
@@ -209,11 +253,15 @@ final class Compactor implements AutoCloseable {
                 .toList();
         boolean anyQueryNode =
                 members.stream().anyMatch(member -> member.roles().contains(Member.Role.QUERY));
+        // What this node remembers of a merge that may be deadly would die with it.
+        boolean sparesSelf = setbacks.hasLostWorker(job);
         return members.stream()
                 .filter(member -> !anyQueryNode || member.roles().contains(Member.Role.QUERY))
                 .map(Member::id)
                 .filter(id -> load.getOrDefault(id, 0L) < JOBS_PER_LANE && !avoidedUntilMillis.containsKey(id))
-                .min(Comparator.<String>comparingLong(id -> load.getOrDefault(id, 0L))
+                .min(Comparator.<String, Boolean>comparing(
+                                id -> sparesSelf && id.equals(duty.node().nodeId()))
+                        .thenComparingLong(id -> load.getOrDefault(id, 0L))
                         .thenComparing(duty.node().peers().fanout()::isRelay)
                         .thenComparingLong(id -> -cachedBytes.getOrDefault(id, 0L))
                         .thenComparingInt(
@@ -222,17 +270,25 @@ final class Compactor implements AutoCloseable {
 
     /** A merge that is {@code alone} holds up no other while its result waits for a commit. */
     private void start(Root root, MergePolicy.Job job, String worker, boolean alone) {
+        Member member = duty.cluster().state().members().get(worker);
+        long timeoutMillis = setbacks.timeoutMillis(job, 2 * Uploader.timeoutMillis(job.bytes()));
+        Deadline timeLimit = Deadline.afterMillis(timeoutMillis);
         CompletableFuture<MergeWorker.Merged> call = duty.node()
                 .peers()
                 .call(
                         worker,
                         MergeWorker.MERGE,
                         new MergeWorker.Order(root.table(), root.version(), job),
-                        2 * Uploader.timeoutMillis(job.bytes()));
-        CompletableFuture<Committer.Verdict> done = call.thenApply(
-                        merged -> new Change.Replace(job.inputs(), merged.outputs()))
+                        Math.min(timeoutMillis, Integer.MAX_VALUE));
+        CompletableFuture<Committer.Verdict> done = call.thenApply(merged -> {
+                    if (merged.failure() != null) {
+                        throw merged.failure().toException();
+                    }
+                    return new Change.Replace(job.inputs(), merged.outputs());
+                })
                 .thenCompose(alone ? duty.committer()::submitThriftily : duty.committer()::submit);
-        running.add(new Running(job, worker, root.version(), call, done));
+        Setbacks.Worker run = new Setbacks.Worker(worker, member == null ? 0 : member.runId());
+        running.add(new Running(job, run, root.version(), timeLimit, call, done));
         done.thenRun(task::wake);
         watch(worker, call);
     }
@@ -260,5 +316,6 @@ final class Compactor implements AutoCloseable {
     public void close() {
         task.close();
         merging.close();
+        parking.close();
     }
 }

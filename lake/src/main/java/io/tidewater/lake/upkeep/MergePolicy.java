@@ -4,10 +4,12 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.schema.Column;
 import io.tidewater.lake.format.Bounds;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.settings.LakeSettings;
 import io.tidewater.spi.lake.DataFile;
+import io.tidewater.spi.lake.ParquetFiles;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -140,7 +142,7 @@ public final class MergePolicy {
             if (lone.day() == FileEntry.UNSPLIT) {
                 Job job = job(root, List.of(lone));
                 boolean gainsDay = job.splitByDay() || job.day() != FileEntry.UNSPLIT;
-                if (job.bytes() >= settings.settledBytes() || (gainsDay && quietMillis >= pauseMillis)) {
+                if (lone.isLarge(settings.settledBytes()) || (gainsDay && quietMillis >= pauseMillis)) {
                     jobs.add(job);
                 }
             }
@@ -208,11 +210,13 @@ public final class MergePolicy {
                 .map(input -> Bounds.times(input.file(), time))
                 .reduce(Bounds.Times::with)
                 .orElseThrow();
-        long days = times.lastDay() - times.firstDay() + 1;
+        long days = times.dayCount();
         if (days == 1 && !times.mayHaveNulls()) {
             return new Job(inputs, false, (int) times.firstDay(), floors);
         }
-        boolean split = whole.rows() / days >= MIN_ROWS_PER_DAY || whole.bytes() >= settings.settledBytes();
+        boolean split = (days <= ParquetFiles.MAX_DAYS && whole.rows() / days >= MIN_ROWS_PER_DAY)
+                || whole.bytes() >= settings.settledBytes()
+                || inputs.stream().anyMatch(input -> Keys.isFull(input.file()));
         return new Job(inputs, split, FileEntry.UNSPLIT, floors);
     }
 }

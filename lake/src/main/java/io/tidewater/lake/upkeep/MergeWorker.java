@@ -2,6 +2,7 @@ package io.tidewater.lake.upkeep;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Problem;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.wire.Empty;
 import io.tidewater.core.wire.Method;
@@ -15,6 +16,7 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.spi.task.Threads;
+import io.tidewater.spi.task.Trouble;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs merges for any table's committer. Small and large ones have their own threads, so fresh files never wait long.
@@ -39,7 +42,8 @@ public final class MergeWorker implements AutoCloseable {
     /** {@code basis} is the version at which the job was planned. */
     record Order(TableDefinition table, long basis, MergePolicy.Job job) {}
 
-    record Merged(List<FileEntry> outputs) {}
+    /** A merge that fails is answered too, so that a call which fails means a worker that is lost. */
+    record Merged(List<FileEntry> outputs, @Nullable Problem failure) {}
 
     static final Method<Order, Merged> MERGE =
             Method.of(304, "lake.merge", Method.Lane.BULK, Order.class, Merged.class);
@@ -101,7 +105,12 @@ public final class MergeWorker implements AutoCloseable {
                     new TidewaterException(ErrorCode.OVERLOADED, "This node has no room for another merge"));
         }
         return threads.supply(() -> run(order, lane))
-                .whenComplete((_, _) -> lane.room().release());
+                .whenComplete((_, _) -> lane.room().release())
+                .exceptionally(failure -> {
+                    Trouble.report("Merging files of table " + order.table().name(), failure);
+                    return new Merged(
+                            List.of(), TidewaterException.from(failure).problem());
+                });
     }
 
     private Merged run(Order order, Lane lane) {
@@ -121,14 +130,15 @@ public final class MergeWorker implements AutoCloseable {
             }
             List<ParquetFiles.Written> withRows =
                     written.stream().filter(file -> file.rowCount() > 0).toList();
-            return new Merged(Threads.inParallel(withRows, file -> {
+            List<FileEntry> outputs = Threads.inParallel(withRows, file -> {
                 int day = job.splitByDay() ? Objects.requireNonNullElse(file.day(), FileEntry.NULL_DAY) : job.day();
                 DataFile uploaded = uploader.upload(
                         order.table().id(), order.basis(), level, file, ObjectStore.Priority.BACKGROUND);
                 rows.add(file.rowCount());
                 bytes.add(file.sizeBytes());
                 return new FileEntry(uploaded, day, 0, 0);
-            }));
+            });
+            return new Merged(outputs, null);
         } finally {
             written.forEach(Uploader::discard);
         }

@@ -36,6 +36,15 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     /** While this is set, files cannot be written. */
     public volatile boolean diskFull;
 
+    /** No larger file fits on the disk. */
+    public volatile long freeBytes = Long.MAX_VALUE;
+
+    /** Runs before each seal, and may block. */
+    public volatile Runnable beforeSeal = () -> {};
+
+    /** A merge of more files is too large. */
+    public volatile int maxInputs = Integer.MAX_VALUE;
+
     /** While this is set, files cannot be merged. */
     public volatile boolean mergesFail;
 
@@ -78,11 +87,15 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public Written seal(TableDefinition table, HotRows hot) {
+        beforeSeal.run();
         return write(rowsOf(hot), null);
     }
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
+        if (inputs.size() > maxInputs) {
+            throw new TidewaterException(ErrorCode.TOO_LARGE, "The files have too many row groups");
+        }
         if (mergesFail) {
             throw new UncheckedIOException(new IOException("Merges are held back"));
         }
@@ -135,10 +148,10 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     }
 
     private Written write(List<Row> rows, @Nullable Integer day) {
-        if (diskFull) {
+        byte[] bytes = Row.toBytes(rows);
+        if (diskFull || bytes.length > freeBytes) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "No space left on device");
         }
-        byte[] bytes = Row.toBytes(rows);
         List<ColumnBounds> bounds = new ArrayList<>(boundsOf(rows));
         bounds.addAll(moreBounds.getAndSet(List.of()));
         int checksum = Checksums.crc32c(bytes);
@@ -146,7 +159,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
             bytes[bytes.length - 1] ^= 1;
         }
         Path path = unchecked(() -> Files.write(scratchFile(), bytes));
-        return new Written(path, bytes.length, checksum, rows.size(), bounds, day, false);
+        return new Written(path, bytes.length, checksum, rows.size(), bounds, day);
     }
 
     private static <T> T unchecked(Callable<T> work) {

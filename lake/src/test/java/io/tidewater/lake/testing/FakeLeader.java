@@ -39,12 +39,15 @@ public final class FakeLeader implements SealSource, HotTier {
     }
 
     @Override
-    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+    public CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         Map<Integer, LogMark> marks = new HashMap<>();
         led.forEach(partition ->
                 marks.put(partition, later(durableEnd(partition), after.getOrDefault(partition, LogMark.START))));
         openTakes.incrementAndGet();
-        return CompletableFuture.completedFuture(log.take(marks, maxBytes, openTakes::decrementAndGet));
+        Unsealed taken = log.take(marks, limit.bytes(), openTakes::decrementAndGet);
+        boolean isCutShort =
+                taken.deltas().stream().anyMatch(delta -> log.bytesAfter(delta.partition(), delta.to()) > 0);
+        return CompletableFuture.completedFuture(new Unsealed(taken.deltas(), taken.rows(), isCutShort));
     }
 
     @Override

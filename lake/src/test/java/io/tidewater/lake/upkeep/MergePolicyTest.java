@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Floors;
 import io.tidewater.lake.format.FileEntry;
+import io.tidewater.lake.format.Keys;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.lake.DataFile;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -63,6 +65,28 @@ class MergePolicyTest {
     void aFewDozenSmallFilesAreMergedWithinFifteenSeconds() {
         assertThat(new MergeModel(8).run(4, 9, 900, 0).run(15, 0, 0, 0).fileCount())
                 .isEqualTo(1);
+    }
+
+    @Test
+    void filesThatNoMergeCanImproveAreSettled() {
+        long settledBytes = Tables.settings().settledBytes();
+        long rows = settledBytes / 8;
+        DataFile ofYears = Tables.file(1, 1, rows, 0, 2_000 * Tables.DAY);
+        DataFile ofMonths = Tables.file(1, 1, rows, 0, 200 * Tables.DAY);
+        DataFile full = Keys.describe(Keys.dataFile(Tables.ID, 1, 1, 10, true, "n1"), 800, 100, ofMonths.bounds());
+
+        assertThat(full.level()).isEqualTo(10);
+        assertThat(List.of(
+                        new FileEntry(ofYears, FileEntry.UNSPLIT, 1, 1),
+                        new FileEntry(ofMonths, FileEntry.UNSPLIT, 1, 1),
+                        new FileEntry(full, 5, 1, 1),
+                        new FileEntry(full, FileEntry.UNSPLIT, 1, 1)))
+                .extracting(entry -> entry.isSettled(root.table(), settledBytes))
+                .containsExactly(true, false, true, false);
+        assertThat(new MergePolicy(Tables.settings())
+                        .plan(root, List.of(new FileEntry(full, FileEntry.UNSPLIT, 1, 1)), 3, 0, 0))
+                .singleElement()
+                .matches(MergePolicy.Job::splitByDay);
     }
 
     @Test

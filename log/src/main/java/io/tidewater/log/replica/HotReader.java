@@ -1,11 +1,13 @@
 package io.tidewater.log.replica;
 
+import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.log.replica.PinnedRows.Pinned;
 import io.tidewater.log.wal.Wal;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.log.SealSource.Limit;
 import io.tidewater.spi.log.Unsealed;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +27,11 @@ public final class HotReader {
 
     private static final AtomicReferenceArray<@Nullable Replica> NO_TABLE = new AtomicReferenceArray<>(0);
 
+    /** What a pinned record takes on the heap, which is the least that it counts for. */
+    private static final int RECORD_HEAP_BYTES = 256;
+
     private final Wal wal;
+    private final Map<Long, Integer> tallTurns = new ConcurrentHashMap<>();
     private final Map<Long, AtomicReferenceArray<@Nullable Replica>> tables = new ConcurrentHashMap<>();
 
     public HotReader(Wal wal) {
@@ -40,6 +46,7 @@ public final class HotReader {
 
     public void forget(long tableId) {
         tables.remove(tableId);
+        tallTurns.remove(tableId);
     }
 
     /** See {@link io.tidewater.spi.log.HotTier#pin}. It throws if a record fails its checksum. */
@@ -62,7 +69,7 @@ public final class HotReader {
             if (after < wanted.through(range)) {
                 // A partition with a backlog leaves half for the later ones, so that it delays only itself.
                 long shareBytes = range == wanted.size() - 1 ? leftBytes : leftBytes / 2;
-                Taken part = take(replica, from, wanted.through(range), shareBytes, rows);
+                Taken part = take(replica, from, wanted.through(range), shareBytes, Scale.OF_HEAP, rows);
                 part.records().forEach(record -> wal.verifyUnlessJustDone(record.segment(), record.location()));
                 rows.add(partition, part.records(), after, Math.min(wanted.through(range), part.through()));
                 leftBytes -= part.bytes();
@@ -119,24 +126,32 @@ public final class HotReader {
     }
 
     /** See {@link io.tidewater.spi.log.SealSource#unsealed}. It throws if a record fails its checksum. */
-    public Unsealed unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
-        record Claim(Replica replica, long bytes) {}
+    public Unsealed unsealed(long tableId, Map<Integer, LogMark> after, Limit limit) {
         List<Claim> claims = new ArrayList<>();
-        forEachLed(tableId, replica -> claims.add(new Claim(replica, replica.sealableBytes())));
+        forEachLed(tableId, replica -> {
+            LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
+            claims.add(new Claim(replica, from, replica.sealableBytes(), nextRows(replica, from)));
+        });
         claims.sort(Comparator.comparingLong(Claim::bytes));
         PinnedRows rows = new PinnedRows(wal);
         List<Taken> taken = new ArrayList<>();
-        long leftBytes = maxBytes;
-        // Smallest first, so what a partition leaves of its share goes to the larger ones.
-        for (int at = 0; at < claims.size() && (leftBytes > 0 || taken.isEmpty()); at++) {
-            Replica replica = claims.get(at).replica();
-            LogMark from = unsealedFrom(replica, after.get(replica.id().partition()));
-            Taken part = take(replica, from, Long.MAX_VALUE, leftBytes / (claims.size() - at), rows);
-            if (!part.records().isEmpty()) {
-                taken.add(part);
-                leftBytes -= part.bytes();
-            }
+        Claim tall = tallInTurn(tableId, claims, limit);
+        if (tall != null) {
+            taken.add(take(tall.replica(), tall.from(), Long.MAX_VALUE, 0, Scale.OF_HEAP, rows));
+            claims.clear();
         }
+        boolean isCutShort = tall != null;
+        long leftBytes = Math.max(1, limit.bytes());
+        // Smallest first, so what a partition leaves of its share goes to the larger ones.
+        for (int at = 0; at < claims.size() && leftBytes > 0; at++) {
+            Claim claim = claims.get(at);
+            long shareBytes = leftBytes / (claims.size() - at);
+            Taken part = take(claim.replica(), claim.from(), Long.MAX_VALUE, shareBytes, Scale.of(limit), rows);
+            taken.add(part);
+            leftBytes -= part.bytes();
+            isCutShort |= part.isCutShort() || leftBytes <= 0;
+        }
+        taken.removeIf(part -> part.records().isEmpty());
         taken.sort(Comparator.comparingInt(Taken::partition));
         List<PartitionState> deltas = new ArrayList<>();
         for (Taken part : taken) {
@@ -152,10 +167,52 @@ public final class HotReader {
                     part.from().position(),
                     delta.to().position());
         }
-        return new Unsealed(deltas, rows.finish());
+        return new Unsealed(deltas, rows.finish(), isCutShort);
     }
 
-    private record Taken(int partition, LogMark from, long through, List<Pinned> records, long bytes) {}
+    /** @param nextRows of the record after {@code from}, or -1 if there is none */
+    private record Claim(Replica replica, LogMark from, long bytes, long nextRows) {}
+
+    /** @param bytes by the scale */
+    private record Taken(
+            int partition, LogMark from, long through, List<Pinned> records, long bytes, boolean isCutShort) {}
+
+    /** Weighs a record in bytes, by whichever limit it takes the most of. It stops before one with over {@code maxRows}. */
+    private record Scale(long leastBytes, double rowBytes, long maxRows) {
+        static final Scale OF_HEAP = new Scale(RECORD_HEAP_BYTES, 0, Long.MAX_VALUE);
+
+        static Scale of(Limit limit) {
+            double rowBytes = limit.rows() == Long.MAX_VALUE ? 0 : (double) limit.bytes() / limit.rows();
+            return new Scale(limit.bytes() / limit.records(), rowBytes, limit.rows());
+        }
+
+        long bytesOf(int sizeBytes, long rows) {
+            return Math.max(Math.max(sizeBytes, leastBytes), (long) (rowBytes * rows));
+        }
+    }
+
+    /** A record with too many rows to share a seal waits for its partition's turn, so that neither kind starves. */
+    private @Nullable Claim tallInTurn(long tableId, List<Claim> claims, Limit limit) {
+        if (claims.stream().noneMatch(claim -> claim.nextRows() > limit.rows())) {
+            return null;
+        }
+        List<Claim> waiting =
+                claims.stream().filter(claim -> claim.nextRows() >= 0).toList();
+        Claim claim = waiting.get(Math.floorMod(tallTurns.merge(tableId, 1, Integer::sum), waiting.size()));
+        return claim.nextRows() > limit.rows() ? claim : null;
+    }
+
+    private static long nextRows(Replica replica, LogMark from) {
+        synchronized (replica) {
+            return from.recordNumber() < replica.committed && replica.index.contains(from)
+                    ? rowsBetween(from.position(), replica.index.position(from.recordNumber() + 1))
+                    : -1;
+        }
+    }
+
+    private static long rowsBetween(long position, long next) {
+        return Position.epoch(position) == Position.epoch(next) ? next - position : 0;
+    }
 
     private static LogMark unsealedFrom(Replica replica, @Nullable LogMark after) {
         synchronized (replica) {
@@ -169,24 +226,32 @@ public final class HotReader {
      * Pins the committed records after a mark, until one reaches the position or the size. A page of the index may have to
      * come from the disk, so the lock, which the log's thread needs, is held for one page at a time.
      */
-    private static Taken take(Replica replica, LogMark from, long throughPosition, long maxBytes, PinnedRows rows) {
+    private static Taken take(
+            Replica replica, LogMark from, long throughPosition, long maxBytes, Scale scale, PinnedRows rows) {
         List<Pinned> records = new ArrayList<>();
         long number = from.recordNumber();
         long position = from.position();
         long bytes = 0;
+        boolean isCutShort = false;
         for (boolean more = true; more; ) {
             synchronized (replica) {
                 RecordIndex index = replica.index;
                 more = number < replica.committed && index.contains(new LogMark(number, position));
                 for (int count = 0; more && count < IndexPage.RECORDS; count++) {
-                    records.add(rows.pin(index, ++number));
-                    position = index.position(number);
-                    bytes += records.getLast().sizeBytes();
-                    more = number < replica.committed && position < throughPosition && bytes < maxBytes;
+                    long next = index.position(number + 1);
+                    long rowCount = rowsBetween(position, next);
+                    more = rowCount <= scale.maxRows();
+                    if (more) {
+                        records.add(rows.pin(index, ++number));
+                        position = next;
+                        bytes += scale.bytesOf(records.getLast().sizeBytes(), rowCount);
+                    }
+                    isCutShort = number < replica.committed;
+                    more &= isCutShort && position < throughPosition && bytes < maxBytes;
                 }
             }
         }
-        return new Taken(replica.id().partition(), from, position, records, bytes);
+        return new Taken(replica.id().partition(), from, position, records, bytes, isCutShort);
     }
 
     private void forEachLed(long tableId, Consumer<Replica> action) {

@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +37,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     private final Path folder;
     private final Executor logThread;
+    private final LongSupplier freeBytes;
     private final ExecutorService syncs = singleThread("log-sync");
     private final ExecutorService chores = singleThread("log-chores");
     private final Set<MappedFile> files = ConcurrentHashMap.newKeySet();
@@ -46,6 +48,11 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     /** {@code logThread} hears of finished work, and is handed a task that throws if the work failed. */
     public FileDisk(Path folder, Executor logThread) {
+        this(folder, logThread, folder.toFile()::getUsableSpace);
+    }
+
+    FileDisk(Path folder, Executor logThread, LongSupplier freeBytes) {
+        this.freeBytes = freeBytes;
         this.folder = folder;
         this.logThread = logThread;
         uncheck(() -> {
@@ -82,6 +89,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     public @Nullable SegmentFile allocate(int sizeBytes) {
         Path path = folder.resolve(UUID.randomUUID() + ".wal");
         try {
+            // Only a seal frees the log, and it needs a file on this disk that may be as large as the largest record.
+            long sealBytes =
+                    files.stream().mapToLong(file -> file.bytes.byteSize()).reduce(sizeBytes, Math::max);
+            if (freeBytes.getAsLong() < sizeBytes + sealBytes) {
+                throw new IOException("What is left of the disk is kept for sealing");
+            }
             try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
                 Preallocator.reserve(path, channel, sizeBytes);
             }

@@ -4,6 +4,7 @@ import static io.tidewater.log.sim.World.TABLE;
 
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
+import io.tidewater.spi.log.SealSource;
 import io.tidewater.spi.log.Unsealed;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +60,9 @@ public final class ModelLake implements Lake {
         }
         Map<Integer, LogMark> after = new HashMap<>();
         catalog.forEach(state -> after.put(state.partition(), state.to()));
-        Unsealed unsealed = node.log().reader().unsealed(TABLE, after, scheduler.between(1, maxSealBytes - 1) + 1L);
+        Unsealed unsealed = node.log()
+                .reader()
+                .unsealed(TABLE, after, SealSource.Limit.ofBytes(scheduler.between(1, maxSealBytes - 1) + 1L));
         long runId = node.runId();
         scheduler.after(scheduler.between(10, 300), () -> {
             if (node.runId() == runId) {

@@ -41,12 +41,15 @@ public final class DiskCache implements FileCache, AutoCloseable {
             "cache.min_free_bytes",
             "1GiB",
             "The cache shrinks to leave this much of its disk free, but keeps a quarter as much for queries."
-                    + " Unless it is set, at most a fiftieth of the disk.");
+                    + " Unless it is set, at most a fiftieth of the disk, or an eighth of it up to 40 MiB.");
     private static final Setting<Long> VERIFY_INTERVAL = Setting.millis(
             "cache.verify_interval", "30m", "How long a cached block is used before its checksum is checked again.");
     public static final List<Setting<?>> SETTINGS = List.of(MAX_BYTES, MIN_FREE_BYTES, VERIFY_INTERVAL);
 
     private static final long TRIM_INTERVAL_SECONDS = 2;
+
+    /** Room for the file of the largest write, which no smaller seal can take. */
+    private static final long SEAL_BYTES = 40 << 20;
 
     /** What the caches of all priorities have in common. */
     private record Shared(
@@ -83,7 +86,7 @@ public final class DiskCache implements FileCache, AutoCloseable {
             Path copies = Files.createDirectories(context.directory().resolve("cache/v1"));
             FileUtils.cleanDirectory(Files.createDirectories(scratch).toFile());
             long diskBytes = copies.toFile().getTotalSpace();
-            long minFreeBytes = sized(context, MIN_FREE_BYTES, diskBytes / 50);
+            long minFreeBytes = sized(context, MIN_FREE_BYTES, Math.clamp(SEAL_BYTES, diskBytes / 50, diskBytes / 8));
             CacheSpace space = new CacheSpace(
                     copies,
                     sized(context, MAX_BYTES, diskBytes / 10),

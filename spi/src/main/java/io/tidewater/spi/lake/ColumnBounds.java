@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public record ColumnBounds(int fieldId, long nullCount, byte @Nullable [] lower, byte @Nullable [] upper) {
     private static final int LISTED_USER_FIELDS = 32;
 
+    /** With the partition, the position, the key and the time. */
+    public static final int MAX_LISTED = LISTED_USER_FIELDS + 4;
+
     /**
      * Whether the catalog lists a field's bounds: those of the key, the time and the first few columns. Every node keeps them on
      * its heap for each recent file, so they must not grow with a table's width. A file's own footer has them all.

@@ -34,6 +34,16 @@ public interface ParquetFiles {
             List<ColumnBounds> bounds,
             @Nullable Integer day,
             boolean isFull) {
+        public Written(
+                Path path,
+                long sizeBytes,
+                int checksum,
+                long rowCount,
+                List<ColumnBounds> bounds,
+                @Nullable Integer day) {
+            this(path, sizeBytes, checksum, rowCount, bounds, day, false);
+        }
+
         public CheckedFile file() {
             return new CheckedFile(path, sizeBytes, checksum);
         }

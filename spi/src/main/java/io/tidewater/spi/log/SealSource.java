@@ -7,11 +7,27 @@ import java.util.concurrent.CompletableFuture;
 /** The log's side of the handoff. Any thread may call, and nothing here blocks. */
 public interface SealSource {
     /**
-     * Takes the replicated records that follow the given marks, in the partitions that this node leads, up to about
-     * {@code maxBytes} in all and fairly among partitions. A partition without a mark, or whose mark is below the durable
+     * About the most that one seal takes. A record is never cut, so one with more rows than this is sealed alone.
+     *
+     * @param records each takes heap until it is in a file, however small it is
+     * @param rows each has a cell in every column of the file, however few columns its batch has
+     */
+    record Limit(long bytes, long records, long rows) {
+        public static Limit ofBytes(long bytes) {
+            return new Limit(bytes, Long.MAX_VALUE, Long.MAX_VALUE);
+        }
+    }
+
+    /**
+     * Takes the replicated records that follow the given marks, in the partitions that this node leads, up to the limit
+     * in all and fairly among partitions. A partition without a mark, or whose mark is below the durable
      * end that the log knows, starts at that end.
      */
-    CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes);
+    CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, Limit limit);
+
+    default CompletableFuture<Unsealed> unsealed(long tableId, Map<Integer, LogMark> after, long maxBytes) {
+        return unsealed(tableId, after, Limit.ofBytes(maxBytes));
+    }
 
     /** Bytes of this table's replicated rows that are not durable yet, in the partitions that this node leads. */
     long backlogBytes(long tableId);

@@ -1,0 +1,56 @@
+package io.tidewater.lake;
+
+import static io.tidewater.lake.testing.LakeCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.lake.testing.FakeFiles;
+import io.tidewater.lake.testing.LakeCluster;
+import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.task.Threads;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BoundedWorkTest {
+    @Test
+    void aBacklogIsPinnedOnlyAsFastAsItIsEncoded(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1), "seal.max_bytes", "1KiB")) {
+            LakeCluster.Node node = cluster.node(0);
+            CompletableFuture<Void> encoders = new CompletableFuture<>();
+            node.files().beforeSeal = encoders::join;
+            try {
+                for (int batch = 0; batch < 8; batch++) {
+                    cluster.write(0, new long[100]);
+                }
+
+                await(
+                        "two encoders work and one seal waits",
+                        () -> node.leader().openTakes.get() >= 3);
+                Threads.backOff(400);
+                assertThat(node.leader().openTakes).hasValue(3);
+            } finally {
+                encoders.complete(null);
+            }
+            cluster.sealNow();
+            cluster.awaitDurable();
+            cluster.assertAllDurable();
+        }
+    }
+
+    @Test
+    void aMergeThatIsTooLargeForItsWorkerIsDoneInParts(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
+            FakeFiles files = cluster.node(0).files();
+            files.mergesFail = true;
+            files.maxInputs = 2;
+            for (int time = 0; time < 4; time++) {
+                cluster.writeDurably(0, time);
+            }
+            files.mergesFail = false;
+
+            await("the files are merged", () -> cluster.currentFiles().size() == 1);
+            cluster.assertAllDurable();
+        }
+    }
+}
