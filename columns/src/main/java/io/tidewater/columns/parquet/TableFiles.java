@@ -157,7 +157,7 @@ public final class TableFiles implements ParquetFiles {
 
         private void split(FileColumns columns, List<Slice> slices, Floors floors, Days days, Range range)
                 throws IOException {
-            long chunksPerFile = (long) slices.size() * columns.all().size();
+            long chunksPerFile = Math.max(1L, slices.size()) * columns.all().size();
             int maxOpen = Math.clamp(sliceBytes / SLICE_BYTES_PER_OPEN_CHUNK / chunksPerFile, 3, days.size() + 1);
             int step = Math.ceilDiv(range.to() - range.from(), maxOpen);
             if (step == 1) {

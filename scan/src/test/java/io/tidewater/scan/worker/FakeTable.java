@@ -33,7 +33,7 @@ final class FakeTable {
     FakeTable(TableDefinition definition, Path store) {
         this.definition = definition;
         this.store = store;
-        parquet = new TableFiles(() -> store.resolve(UUID.randomUUID().toString()), 2 << 20);
+        parquet = new TableFiles(() -> store.resolve(UUID.randomUUID().toString()), 4 << 20);
         ends = new long[definition.partitionCount()];
         versions.add(new Version(ends.clone(), List.of(), Floors.NONE));
         Arrays.fill(ends, Position.of(1, 0));
