@@ -107,8 +107,8 @@ final class OutputFile {
                 nullCounts[index] += chunk.nullCount();
                 CRC32 crc = new CRC32();
                 for (ByteBuffer part : chunk.parts()) {
-                    crc.update(part.array(), 0, part.limit());
-                    out.write(part.array(), 0, part.limit());
+                    crc.update(part.array(), part.arrayOffset(), part.limit());
+                    out.write(part.array(), part.arrayOffset(), part.limit());
                 }
                 checksums.writeInt((int) crc.getValue());
                 sizeBytes += chunk.length();
