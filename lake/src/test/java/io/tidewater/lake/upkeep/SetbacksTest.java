@@ -42,7 +42,7 @@ class SetbacksTest {
     @Test
     void oneDeadNodeThatIsAskedAgainAndAgainParksNothing() {
         for (int second = 0; second < 10; second++) {
-            setbacks.lost(job, new Setbacks.Worker("a", 1), 1_000 * second);
+            setbacks.lost(job, new Setbacks.Worker("a", 1), 1_000L * second);
         }
         assertThat(setbacks.parked(10_000)).isEmpty();
     }

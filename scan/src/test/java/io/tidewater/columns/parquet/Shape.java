@@ -13,7 +13,7 @@ import java.util.Random;
 /** Tables and writes within the limits, each of which takes far more once it is decoded than some count of it suggests. */
 enum Shape {
     /** Millions of rows in one batch, which has one column of a wide table. */
-    TALL(ColumnType.BOOLEAN, 997, 1) {
+    TALL(ColumnType.Kind.BOOLEAN, 997, 1) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             for (int row = random.nextInt(5_000_000, 6_000_000); row > 0; row--) {
@@ -23,7 +23,7 @@ enum Shape {
         }
     },
     /** Tiny batches that each fill another column. */
-    SPARSE(ColumnType.DOUBLE, 997, 1) {
+    SPARSE(ColumnType.Kind.DOUBLE, 997, 1) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             for (int batch = 0; batch < 1_200; batch++) {
@@ -37,7 +37,7 @@ enum Shape {
         }
     },
     /** Short texts, but for those of one key. */
-    SKEWED(ColumnType.TEXT, 1, 8) {
+    SKEWED(ColumnType.Kind.TEXT, 1, 8) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             String large = "x".repeat(random.nextInt(50_000, 100_000));
@@ -49,7 +49,7 @@ enum Shape {
         }
     },
     /** The largest write, in one value that does not compress. */
-    HUGE_VALUE(ColumnType.BLOB, 1, 2) {
+    HUGE_VALUE(ColumnType.Kind.BLOB, 1, 2) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             byte[] value = new byte[ColumnBatch.MAX_WRITE_BYTES - 100];
@@ -59,7 +59,7 @@ enum Shape {
         }
     },
     /** Texts that a dictionary makes tiny in each sealed file, and that are too many for one once they are merged. */
-    SWELLING(ColumnType.BLOB, 6, 12) {
+    SWELLING(ColumnType.Kind.BLOB, 6, 12) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             byte[] pool = new byte[1_000];
@@ -81,7 +81,7 @@ enum Shape {
         }
     },
     /** Years of a wide table. */
-    MANY_DAYS(ColumnType.INTEGER, 250, 2) {
+    MANY_DAYS(ColumnType.Kind.INTEGER, 250, 2) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             for (int day = random.nextInt(700, 1_000); day > 0; day--) {
@@ -94,7 +94,7 @@ enum Shape {
         }
     },
     /** Three days, some rows without a time, and many from clocks that are off by up to thousands of years. */
-    WILD_CLOCKS(ColumnType.INTEGER, 1, 2) {
+    WILD_CLOCKS(ColumnType.Kind.INTEGER, 1, 2) {
         @Override
         void write(Random random, BatchBuilder rows, List<ColumnBatch> batches) {
             for (int row = 0; row < 200_000; row++) {
@@ -113,19 +113,19 @@ enum Shape {
     private static final int TIME = 1;
     private static final int VALUE = 2;
 
-    private final ColumnType type;
+    private final ColumnType.Kind kind;
     private final int valueColumns;
     final int seals;
 
-    Shape(ColumnType type, int valueColumns, int seals) {
-        this.type = type;
+    Shape(ColumnType.Kind kind, int valueColumns, int seals) {
+        this.kind = kind;
         this.valueColumns = valueColumns;
         this.seals = seals;
     }
 
     TableDefinition table() {
         List<ColumnType> types = new ArrayList<>(List.of(ColumnType.BIGINT, ColumnType.TIMESTAMP));
-        types.addAll(Collections.nCopies(valueColumns, type));
+        types.addAll(Collections.nCopies(valueColumns, ColumnType.of(kind)));
         return SampleRows.table(seals, 4, 3, SampleRows.schema(1, types.toArray(ColumnType[]::new)));
     }
 
