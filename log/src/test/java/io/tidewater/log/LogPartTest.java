@@ -113,13 +113,29 @@ class LogPartTest {
         writeAll("a", 2, 50);
 
         assertThat(status("a", 0))
-                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(2 * ROWS)), 50, 0, 1, false));
+                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(ROWS)), 50, 0, 1, false));
         assertThat(status("a", 3))
                 .isEqualTo(new WriteStatus(true, Level.REPLICATED, Token.of(TABLE, 0, at(4 * ROWS)), 50, 0, 1, false));
         cluster.seal("a", _ -> {});
         writeAll("a", 50, 90);
-        assertThat(status("a", 3).level()).isEqualTo(Level.DURABLE);
+        assertThat(status("a", 3))
+                .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(4 * ROWS)), 90, 0, 1, false));
         assertThat(status("a", 50).level()).isEqualTo(Level.REPLICATED);
+    }
+
+    /** A known issue: nothing keeps the position of such a batch. Its token should be its own, and only covers it. */
+    @Test
+    void expectedFailureOfTheTokenOfAnOldBatchThatHasLeftTheLog() {
+        writeAndSeal(2_000);
+        Waiting.await("the first batch has left the log", () -> {
+            try (HotRows rows = cluster.log("a").hotTier().pin(TABLE, PositionRanges.of(0, 0, at(ROWS)))) {
+                return rows.batches().isEmpty();
+            }
+        });
+
+        WriteStatus status = status("a", 0);
+        assertThat(status.level()).isEqualTo(Level.DURABLE);
+        assertThat(status.token().marks().getFirst().position()).isGreaterThan(at(ROWS));
     }
 
     @Test

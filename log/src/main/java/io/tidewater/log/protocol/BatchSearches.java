@@ -10,8 +10,8 @@ import java.util.Deque;
 import java.util.function.LongConsumer;
 
 /**
- * Finds batches that their producers no longer remember. Such a batch is either among the records that are not durable
- * yet, or durable. Those records may be millions, so only a few thousand are looked at in each tick.
+ * Finds batches that their producers no longer remember. Such a batch is either among the records that the log still
+ * holds, or durable. Those records may be millions, so only a few thousand are looked at in each tick.
  */
 final class BatchSearches {
     private static final int RECORDS_PER_TICK = 16_384;
@@ -30,7 +30,7 @@ final class BatchSearches {
         this.local = local;
     }
 
-    /** {@code found} hears the batch's position, or the durable end if it lies before that. Otherwise the call is refused. */
+    /** {@code found} hears the batch's position, or the base of the log if it lies before that. Otherwise the call is refused. */
     void find(Leadership leadership, String producer, long sequence, Call<?> call, LongConsumer found) {
         if (waiting.size() >= MAX_WAITING) {
             call.refuse(Problem.of(ErrorCode.OVERLOADED, "Too many status calls for old batches are waiting")
@@ -100,7 +100,7 @@ final class BatchSearches {
         /** Whether it has ended. */
         boolean advance() {
             Replica replica = leadership.partition.replica;
-            number = Math.max(number, replica.durableNumber());
+            number = Math.max(number, replica.baseNumber());
             while (number < replica.lastNumber()) {
                 if (!mayRead()) {
                     return false;
@@ -118,7 +118,7 @@ final class BatchSearches {
                     return true;
                 }
             }
-            found.accept(replica.durablePosition());
+            found.accept(replica.basePosition());
             return true;
         }
     }

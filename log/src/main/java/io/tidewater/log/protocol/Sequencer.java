@@ -244,7 +244,7 @@ final class Sequencer {
             }
         };
         long covering = producer.positionCovering(request.sequence());
-        if (producer.remembers(request.sequence()) || covering <= replica.durablePosition()) {
+        if (producer.remembers(request.sequence()) || covering <= replica.basePosition()) {
             report.accept(covering);
         } else {
             searches.find(leadership, request.producer(), request.sequence(), call, report);

@@ -75,6 +75,10 @@ public final class Replica {
         return index.base().recordNumber();
     }
 
+    public long basePosition() {
+        return index.base().position();
+    }
+
     public long durableNumber() {
         return durable;
     }
