@@ -1,5 +1,6 @@
 package io.tidewater.server.write;
 
+import java.lang.foreign.MemorySegment;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
@@ -27,14 +28,13 @@ public final class NamedRows {
     }
 
     public ColumnBatch under(Schema schema) {
-        ColumnBatch batch = decoder.apply(schema);
-        batch.stamp(stampOf(schema));
-        return batch;
+        return stamped(decoder.apply(schema), schema.version());
     }
 
     /**
      * Whether these are the original's rows, under one version of the schema. Under the latest, the original may have been
-     * written with any: its sender may have followed a rename. Releases before 0.3.0 and native clients stamp nothing.
+     * written with any: its sender may have followed a rename. Releases before 0.3.0 and native clients stamp nothing,
+     * and 0.3.0 gave all versions beyond its stamps the last.
      */
     public boolean repeat(Original original, TableDefinition table, int version) {
         ColumnBatch batch;
@@ -46,18 +46,27 @@ public final class NamedRows {
             }
             throw e;
         }
-        int own = stampOf(table.schema(version));
-        int step = version == table.schema().version() ? 1 : Math.max(1, own);
-        for (int stamp = own; stamp >= 0 && batch.rowCount() == original.rows(); stamp -= step) {
-            batch.stamp(stamp);
-            if (batch.checksum() == original.checksum()) {
+        if (batch.rowCount() != original.rows()) {
+            return false;
+        }
+        int step = version == table.schema().version() ? 1 : Math.max(1, version - 1);
+        for (int writtenUnder = version; writtenUnder >= 1; writtenUnder -= step) {
+            if (stamped(batch, writtenUnder).checksum() == original.checksum()) {
                 return true;
             }
         }
-        return false;
+        batch.stamp(MAX_STAMP);
+        return version > MAX_STAMP && batch.checksum() == original.checksum();
     }
 
-    private static int stampOf(Schema schema) {
-        return Math.min(schema.version() - 1, MAX_STAMP);
+    /** The stamp has one byte, so a version that takes the last also follows the columns, where nothing reads it. */
+    private static ColumnBatch stamped(ColumnBatch batch, int version) {
+        batch.stamp(Math.min(version - 1, MAX_STAMP));
+        if (version <= MAX_STAMP) {
+            return batch;
+        }
+        MemorySegment longer = MemorySegment.ofArray(new byte[batch.sizeBytes() + Long.BYTES]).copyFrom(batch.bytes());
+        longer.set(ColumnBatch.LONG, batch.sizeBytes(), version);
+        return new ColumnBatch(longer);
     }
 }

@@ -1,0 +1,17 @@
+# Other rows under a used sequence could pass for a retry after columns swapped names
+
+**Found by** a developer (a model), for batches without a stamp, and by a reader of the journal (a model), for tables with many versions. Neither was shown on running nodes. **Partly fixed.**
+
+**How it showed.** In a unit test: with `a` and `b` swapped, `{a: 3, b: 2}` under the sequence of `{a: 2, b: 3}` was called a duplicate and dropped, where it should get `SEQUENCE_REUSED`.
+
+**Cause.** A retry is compared under each version of the schema, and a one-byte stamp in the checksum says which version counts. All versions from 256 on shared the last stamp.
+
+**Fix.** From version 256 on, the whole version follows the batch's columns, where only the checksum reads it.
+
+**What is left.** A batch without a stamp (from before 0.3.0, from the Java client, or of version 1, whose stamp is 0), and one with 0.3.0's last stamp, still match under other versions.
+The stored checksum of `{a: 2, b: 3}` after the swap is that of `{a: 3, b: 2}` before it, and nothing records which was sent. Refusing both would double the rows of a true retry,
+which is far likelier than a client that reuses a sequence for exactly mirrored rows. Java batches and those of version 1 could be given stamps of their own; that was not tried.
+
+**Cost.** Eight bytes and one copy for each HTTP write to a table with 256 versions or more; the eight count toward a batch's limit.
+
+**Tests.** `NamedRowsTest`, with the rest as an expected failure.

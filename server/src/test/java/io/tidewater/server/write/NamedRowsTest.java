@@ -1,0 +1,83 @@
+package io.tidewater.server.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.batch.BatchBuilder;
+import io.tidewater.core.batch.BatchCheck;
+import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.core.schema.Column;
+import io.tidewater.core.schema.ColumnType;
+import io.tidewater.core.schema.Schema;
+import io.tidewater.spi.log.Original;
+import io.tidewater.spi.table.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The latest version of each table here has swapped the names of its two columns. */
+class NamedRowsTest {
+    private static final int FIELD = Column.FIRST_USER_FIELD_ID;
+    private static final NamedRows ROWS = rows(2, 3);
+    private static final NamedRows MIRRORED = rows(3, 2);
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 255, 256, 257, 600})
+    void otherRowsAreNoRetryHoweverOftenTheTableWasAltered(int latest) {
+        TableDefinition table = swappedAt(latest);
+        ColumnBatch batch = ROWS.under(table.schema());
+        BatchCheck.verify(batch, table.schema());
+
+        assertThat(repeats(ROWS, batch, table)).isTrue();
+        assertThat(repeats(ROWS, ROWS.under(table.schema(latest - 1)), table)).isTrue();
+        assertThat(repeats(MIRRORED, batch, table)).isFalse();
+    }
+
+    @Test
+    void aBatchWithTheLastStampOfRelease030IsStillRepeated() {
+        TableDefinition table = swappedAt(300);
+        ColumnBatch stored = decode(2, 3, table.schema(280));
+        stored.stamp(255);
+
+        assertThat(repeats(ROWS, stored, table)).isTrue();
+    }
+
+    /** A known issue: this should be false, but the same checksum is that of the mirrored rows from before the swap. */
+    @Test
+    void expectedFailureOfOtherRowsAgainstABatchWithoutAStamp() {
+        TableDefinition table = swappedAt(2);
+
+        assertThat(repeats(MIRRORED, decode(2, 3, table.schema()), table)).isTrue();
+    }
+
+    private static boolean repeats(NamedRows rows, ColumnBatch written, TableDefinition table) {
+        Original original = new Original(1, written.rowCount(), written.checksum());
+        return IntStream.rangeClosed(1, table.schema().version())
+                .anyMatch(version -> rows.repeat(original, table, version));
+    }
+
+    private static NamedRows rows(long a, long b) {
+        return new NamedRows(schema -> decode(a, b, schema));
+    }
+
+    private static ColumnBatch decode(long a, long b, Schema schema) {
+        Map<String, Long> values = Map.of("a", a, "b", b);
+        return new BatchBuilder(schema.columns())
+                .addRow(schema.columns().stream().map(column -> values.get(column.name())).toArray())
+                .buildForWrite();
+    }
+
+    private static TableDefinition swappedAt(int latest) {
+        List<Schema> schemas = IntStream.rangeClosed(1, latest)
+                .mapToObj(version -> new Schema(
+                        version,
+                        List.of(
+                                new Column(FIELD, version == latest ? "b" : "a", ColumnType.BIGINT, true),
+                                new Column(FIELD + 1, version == latest ? "a" : "b", ColumnType.BIGINT, true)),
+                        FIELD + 1))
+                .toList();
+        return new TableDefinition(1, "t", 1, 1, schemas, 0, 0, 0, List.of(), List.of());
+    }
+}
