@@ -121,6 +121,8 @@ class LogPartTest {
         assertThat(status("a", 3))
                 .isEqualTo(new WriteStatus(true, Level.DURABLE, Token.of(TABLE, 0, at(4 * ROWS)), 90, 0, 1, false));
         assertThat(status("a", 50).level()).isEqualTo(Level.REPLICATED);
+        cluster.seal("a", _ -> {});
+        assertThat(status("a", 50).token()).isEqualTo(Token.of(TABLE, 0, at(51 * ROWS)));
     }
 
     /** A known issue: nothing keeps the position of such a batch. Its token should be its own, and only covers it. */

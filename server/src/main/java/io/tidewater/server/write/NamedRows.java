@@ -1,12 +1,12 @@
 package io.tidewater.server.write;
 
-import java.lang.foreign.MemorySegment;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Schema;
 import io.tidewater.spi.log.Original;
 import io.tidewater.spi.table.TableDefinition;
+import java.lang.foreign.MemorySegment;
 import java.util.function.Function;
 
 /**
@@ -65,7 +65,8 @@ public final class NamedRows {
         if (version <= MAX_STAMP) {
             return batch;
         }
-        MemorySegment longer = MemorySegment.ofArray(new byte[batch.sizeBytes() + Long.BYTES]).copyFrom(batch.bytes());
+        MemorySegment longer =
+                MemorySegment.ofArray(new byte[batch.sizeBytes() + Long.BYTES]).copyFrom(batch.bytes());
         longer.set(ColumnBatch.LONG, batch.sizeBytes(), version);
         return new ColumnBatch(longer);
     }

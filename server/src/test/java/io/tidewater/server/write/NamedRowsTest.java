@@ -65,7 +65,9 @@ class NamedRowsTest {
     private static ColumnBatch decode(long a, long b, Schema schema) {
         Map<String, Long> values = Map.of("a", a, "b", b);
         return new BatchBuilder(schema.columns())
-                .addRow(schema.columns().stream().map(column -> values.get(column.name())).toArray())
+                .addRow(schema.columns().stream()
+                        .map(column -> values.get(column.name()))
+                        .toArray())
                 .buildForWrite();
     }
 
