@@ -11,7 +11,8 @@ only when the other copies were gone.
 
 **Fix.** The writer keeps a CRC32C of all that it writes, and `putFile` takes that with the size (`CheckedFile`). One pass checks the whole
 file and notes a checksum for each part. Each attempt then checks its part again as it sends it, and withholds the last bytes if they
-differ, so the store never gets a whole body. The seal is made again from the log, and the merge from its inputs.
+differ, so the store never gets a whole body. The seal is made again from the log, and the merge from its inputs. A piece of a view or
+index is marked as damaged, and so built again. `restore` passes the backup's own checksums.
 
 A check before the upload alone would not do: one call waits out up to 30 s of outage, and reads the file anew for each attempt.
 The SDK reports a body that throws as a fault of the network, so the attempt has to remember that it was the file.

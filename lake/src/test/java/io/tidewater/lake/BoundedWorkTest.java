@@ -39,6 +39,18 @@ class BoundedWorkTest {
     }
 
     @Test
+    void filesThatAreLargerThanTheCacheAreStillMerged(@TempDir Path directory) {
+        try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
+            cluster.node(0).files().capacityBytes = 10;
+            cluster.writeDurably(0, 1);
+            cluster.writeDurably(0, 2);
+
+            await("the files are merged", () -> cluster.currentFiles().size() == 1);
+            cluster.assertAllDurable();
+        }
+    }
+
+    @Test
     void aMergeThatIsTooLargeForItsWorkerIsDoneInParts(@TempDir Path directory) {
         try (LakeCluster cluster = new LakeCluster(directory, 1, Tables.readings(1))) {
             FakeFiles files = cluster.node(0).files();

@@ -2,6 +2,7 @@ package io.tidewater.derived.piece;
 
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.spi.objects.CheckedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -167,8 +168,17 @@ public final class Piece implements AutoCloseable {
     }
 
     /** The piece must be storable. */
-    public void copyTo(Path target) throws IOException {
-        ((PieceFile) body).linkTo(target);
+    public CheckedFile copyTo(Path target) throws IOException {
+        return file().linkTo(target);
+    }
+
+    /** A storable piece's copy did not hold what was written. */
+    public void markDamaged() {
+        file().markDamaged();
+    }
+
+    PieceFile file() {
+        return (PieceFile) body;
     }
 
     /** The caller must know that someone still holds a reference. */

@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.Segments;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.objects.CheckedFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,9 @@ public final class PieceFile implements Piece.Body {
     /** By block, the columns that have passed their check, with the header first. A lost update only repeats one. */
     private final boolean[][] verified;
 
+    /** Null unless this node has just written it. */
+    private @Nullable CheckedFile written;
+
     private volatile boolean hasGivenSections;
     private volatile boolean damaged;
     private long checkedNanos = System.nanoTime();
@@ -86,6 +91,13 @@ public final class PieceFile implements Piece.Body {
             free.run();
             throw e instanceof IOException failure ? new UncheckedIOException(failure) : TidewaterException.from(e);
         }
+    }
+
+    /** A file that the caller has just written. */
+    static Piece map(CheckedFile file, Piece.Footer footer, Runnable release) {
+        Piece piece = map(file.path(), footer, release, _ -> {});
+        piece.file().written = file;
+        return piece;
     }
 
     private Piece.Footer readFooter() {
@@ -217,9 +229,14 @@ public final class PieceFile implements Piece.Body {
     }
 
     /** Gives the bytes a second name, on the same disk, which outlives the piece. */
-    void linkTo(Path target) throws IOException {
+    CheckedFile linkTo(Path target) throws IOException {
+        CheckedFile source = Objects.requireNonNull(written, "Only a new piece is saved");
         Files.deleteIfExists(target);
-        Files.createLink(target, file);
+        return new CheckedFile(Files.createLink(target, file), source.sizeBytes(), source.checksum());
+    }
+
+    void markDamaged() {
+        damaged = true;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidewater.core.batch.BatchBuilder;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.wire.Records;
+import io.tidewater.spi.objects.CheckedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -176,7 +177,7 @@ public final class PieceWriter implements AutoCloseable {
         out.close();
         output = null;
         Path file = out.file;
-        return PieceFile.map(file, footer, () -> delete(file), _ -> {});
+        return PieceFile.map(new CheckedFile(file, out.position, (int) out.crc.getValue()), footer, () -> delete(file));
     }
 
     private void endBlock() {
@@ -278,6 +279,7 @@ public final class PieceWriter implements AutoCloseable {
     private static final class Output extends OutputStream {
         final Path file;
         final FileChannel channel;
+        final CRC32C crc = new CRC32C();
         private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
         long position;
 
@@ -311,6 +313,7 @@ public final class PieceWriter implements AutoCloseable {
         }
 
         private void drain() throws IOException {
+            crc.update(buffer.array(), buffer.arrayOffset(), buffer.position());
             for (buffer.flip(); buffer.hasRemaining(); ) {
                 channel.write(buffer);
             }

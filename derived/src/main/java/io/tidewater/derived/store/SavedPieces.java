@@ -8,6 +8,7 @@ import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceFile;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Background;
@@ -68,9 +69,14 @@ public final class SavedPieces implements AutoCloseable {
     public Manifest.Entry upload(Piece piece, String key) throws IOException {
         Path file = cache.scratchFile();
         try {
-            piece.copyTo(file);
-            store.putFile(key, file, Deadline.afterMillis(UPLOAD_MILLIS));
+            store.putFile(key, piece.copyTo(file), Deadline.afterMillis(UPLOAD_MILLIS));
             cache.adopt(key, file);
+        } catch (TidewaterException e) {
+            if (CheckedFile.isDamage(e)) {
+                // It is then made again from its rows.
+                piece.markDamaged();
+            }
+            throw e;
         } finally {
             Files.deleteIfExists(file);
         }

@@ -219,7 +219,7 @@ public final class CommitPlan {
             byte[] bytes = ManifestCodec.encode(table, version, draft.shelf().byDay(), draft.entries(), locate);
             objects.put(key, bytes);
             written.put(key, draft.entries());
-            manifests.add(ManifestRef.of(key, bytes.length, draft.shelf(), draft.entries()));
+            manifests.add(ManifestRef.of(key, bytes, draft.shelf(), draft.entries()));
         }
         if (!deltas.isEmpty()) {
             String key = Keys.delta(table.id(), commit);
@@ -261,7 +261,7 @@ public final class CommitPlan {
         boolean sameRows = !addsRows && rows == base.snapshot().totalRows();
         return new Snapshot(
                 commit,
-                Math.max(wallClockMillis, base.snapshot().timestampMillis()),
+                wallClockMillis,
                 table.schema().version(),
                 layout.removed().isEmpty() ? "append" : sameRows ? "replace" : "overwrite",
                 addsRows || !layout.removed().isEmpty()

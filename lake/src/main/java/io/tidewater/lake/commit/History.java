@@ -18,7 +18,7 @@ public final class History {
     public static boolean isRotationDue(Root root, long nowMillis, long retentionMillis) {
         List<Snapshot> kept = root.kept();
         return isStale(kept.getLast(), root.snapshot(), nowMillis, retentionMillis)
-                || (kept.size() > 1 && kept.get(1).timestampMillis() + retentionMillis <= nowMillis);
+                || hasExpired(kept, nowMillis, retentionMillis);
     }
 
     /** A long-lived snapshot stays for the retention time after the next one was made. */
@@ -28,7 +28,7 @@ public final class History {
         if (kept.isEmpty() || isStale(kept.getLast(), current, nowMillis, retentionMillis)) {
             kept.add(current);
         }
-        while (kept.size() > 1 && kept.get(1).timestampMillis() + retentionMillis <= nowMillis) {
+        while (hasExpired(kept, nowMillis, retentionMillis)) {
             kept.removeFirst();
         }
         return kept;
@@ -45,9 +45,24 @@ public final class History {
                 .toList();
     }
 
+    /**
+     * Whether the first has been followed by another for the retention time. Each has the time of its committer's clock, which
+     * may have been wrong, so a later one with an earlier time does not count unless the first one's lies in the future.
+     */
+    private static boolean hasExpired(List<Snapshot> kept, long nowMillis, long retentionMillis) {
+        long firstMillis = kept.getFirst().timestampMillis();
+        return kept.stream()
+                .skip(1)
+                .mapToLong(Snapshot::timestampMillis)
+                .anyMatch(millis ->
+                        millis + retentionMillis <= nowMillis && (millis >= firstMillis || firstMillis > nowMillis));
+    }
+
+    /** A clock that has jumped, either way, moves the tag too, or it would stand still until the clock had caught up. */
     private static boolean isStale(Snapshot kept, Snapshot current, long nowMillis, long retentionMillis) {
         boolean gainsFirstRows = kept.totalRows() == 0 && current.totalRows() > 0;
         return current.filesVersion() > kept.version()
-                && (gainsFirstRows || nowMillis - kept.timestampMillis() >= retentionMillis / SNAPSHOTS_PER_RETENTION);
+                && (gainsFirstRows
+                        || Math.abs(nowMillis - kept.timestampMillis()) >= retentionMillis / SNAPSHOTS_PER_RETENTION);
     }
 }

@@ -112,7 +112,7 @@ public final class TableImages {
         byte[] bytes = ManifestCodec.encode(
                 root.table(), Keys.version(ref.key()), ref.shelf().byDay(), entries, store.objects()::locationOf);
         store.objects().put(key, bytes, soon());
-        return ManifestRef.of(key, bytes.length, ref.shelf(), entries);
+        return ManifestRef.of(key, bytes, ref.shelf(), entries);
     }
 
     private List<FileEntry> entries(Root root, ManifestRef ref) {

@@ -1,6 +1,8 @@
 package io.tidewater.lake.commit;
 
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
+import io.tidewater.core.TidewaterException;
 import io.tidewater.lake.format.Keys;
 import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.lake.ParquetFiles;
@@ -8,15 +10,19 @@ import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
 import io.tidewater.spi.task.Trouble;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Names and uploads the data files that this node writes. */
+/** Names and uploads the data files that this node writes, and fetches those that its cache cannot hold. */
 public final class Uploader {
     private static final long BASE_TIMEOUT_MILLIS = 30_000;
 
     /** The slowest upload that is waited for. */
     private static final long MIN_BYTES_PER_MILLI = 100;
+
+    private static final int RANGE_BYTES = 4 << 20;
 
     private final String nodeId;
     private final ObjectStore store;
@@ -34,10 +40,38 @@ public final class Uploader {
 
     /** Deletes a local file, unless the cache has taken it. */
     public static void discard(ParquetFiles.Written written) {
+        delete(written.path());
+    }
+
+    private static void delete(Path path) {
         try {
-            Files.deleteIfExists(written.path());
+            Files.deleteIfExists(path);
         } catch (IOException e) {
-            Trouble.report("Deleting " + written.path(), e);
+            Trouble.report("Deleting " + path, e);
+        }
+    }
+
+    /** A copy beside the cache, which closing deletes. */
+    public FileCache.Lease download(DataFile file, Deadline deadline) {
+        Copy copy = new Copy(cache.scratchFile(), file.sizeBytes());
+        try (OutputStream out = Files.newOutputStream(copy.path())) {
+            for (long offset = 0; offset < file.sizeBytes(); offset += RANGE_BYTES) {
+                int length = (int) Math.min(RANGE_BYTES, file.sizeBytes() - offset);
+                out.write(store.at(ObjectStore.Priority.BACKGROUND).getRange(file.key(), offset, length, deadline));
+            }
+            return copy;
+        } catch (IOException | RuntimeException e) {
+            copy.close();
+            throw e instanceof IOException
+                    ? new TidewaterException(ErrorCode.UNAVAILABLE, "Cannot copy %s: %s".formatted(file.key(), e), e)
+                    : TidewaterException.from(e);
+        }
+    }
+
+    private record Copy(Path path, long fetchedBytes) implements FileCache.Lease {
+        @Override
+        public void close() {
+            delete(path);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.lake.format;
 
+import io.tidewater.core.Checksums;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.ColumnType;
@@ -64,6 +65,10 @@ public final class ManifestCodec {
     }
 
     public static List<FileEntry> decode(TableDefinition table, ManifestRef ref, byte[] bytes) {
+        if (ref.checksum() != null && ref.checksum() != Checksums.crc32c(bytes)) {
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL, "Manifest %s is damaged: its checksum does not match".formatted(ref.key()));
+        }
         List<FileEntry> entries = new ArrayList<>(ref.files());
         try (var reader = new DataFileStream<>(new ByteArrayInputStream(bytes), new ManifestReader(table, ref))) {
             reader.forEach(entries::add);

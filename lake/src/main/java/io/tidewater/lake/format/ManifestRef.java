@@ -1,12 +1,15 @@
 package io.tidewater.lake.format;
 
+import io.tidewater.core.Checksums;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A manifest, with enough about its files to skip it unread.
  *
  * @param firstDay above {@code lastDay} if no file has a day
  * @param addedFiles those that this manifest's own commit added
+ * @param checksum CRC32C of the manifest, since Avro has none. Null if a release before 0.4.0 wrote it
  */
 public record ManifestRef(
         String key,
@@ -21,14 +24,15 @@ public record ManifestRef(
         int lastDay,
         boolean hasNullDay,
         long firstSourceVersion,
-        long lastSourceVersion) {
+        long lastSourceVersion,
+        @Nullable Integer checksum) {
     /**
      * The kind of files in a manifest. Iceberg needs a manifest for each partition spec, and keeping settled files
      * apart means that compaction never rewrites the large manifests of history.
      */
     public record Shelf(boolean byDay, boolean settled) {}
 
-    public static ManifestRef of(String key, long sizeBytes, Shelf shelf, List<FileEntry> entries) {
+    public static ManifestRef of(String key, byte[] bytes, Shelf shelf, List<FileEntry> entries) {
         long version = Keys.version(key);
         var added = entries.stream()
                 .filter(entry -> entry.addedVersion() == version)
@@ -41,7 +45,7 @@ public record ManifestRef(
         var sources = entries.stream().mapToLong(FileEntry::sourceVersion).summaryStatistics();
         return new ManifestRef(
                 key,
-                sizeBytes,
+                bytes.length,
                 shelf,
                 entries.size(),
                 entries.stream().mapToLong(entry -> entry.file().rowCount()).sum(),
@@ -52,7 +56,8 @@ public record ManifestRef(
                 days.getMax(),
                 entries.stream().anyMatch(entry -> entry.day() == FileEntry.NULL_DAY),
                 sources.getMin(),
-                sources.getMax());
+                sources.getMax(),
+                Checksums.crc32c(bytes));
     }
 
     public boolean mayHold(FileEntry entry) {

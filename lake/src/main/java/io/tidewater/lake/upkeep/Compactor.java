@@ -71,6 +71,7 @@ final class Compactor implements AutoCloseable {
     private final OutdatedFiles outdated = new OutdatedFiles();
     private final Setbacks setbacks = new Setbacks();
     private final List<Running> running = new ArrayList<>();
+    private boolean anySucceeded;
     private long seenVersion;
     private long changedMillis;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
@@ -120,8 +121,8 @@ final class Compactor implements AutoCloseable {
                 if (job.done().isCompletedExceptionally()) {
                     noteFailure(job, TidewaterException.from(job.done().exceptionNow()));
                 } else {
-                    merging.succeeded();
                     setbacks.succeeded(job.job());
+                    anySucceeded = true;
                 }
             }
         }
@@ -142,6 +143,9 @@ final class Compactor implements AutoCloseable {
             setbacks.timedOut(job.job(), nowMillis);
         } else if (!answered && code != ErrorCode.OVERLOADED) {
             setbacks.lost(job.job(), job.worker(), nowMillis);
+        }
+        if (answered) {
+            setbacks.failed(job.job(), nowMillis);
         }
         String worker = job.worker().nodeId();
         if (answered || code != ErrorCode.OVERLOADED) {
@@ -192,9 +196,13 @@ final class Compactor implements AutoCloseable {
             due.addAll(0, policy.plan(root, free, nodes, today, Threads.nowMillis()));
         }
         List<MergePolicy.Job> jobs = afterSetbacks(root, due, parked);
-        if (jobs.isEmpty() && running.isEmpty()) {
+        // A merge that works says nothing about another that does not.
+        boolean anyFailing =
+                Stream.concat(jobs.stream(), running.stream().map(Running::job)).anyMatch(setbacks::hasFailed);
+        if ((anySucceeded && !anyFailing) || (jobs.isEmpty() && running.isEmpty())) {
             merging.succeeded();
         }
+        anySucceeded = false;
         debtBytes = Stream.concat(jobs.stream(), running.stream().map(Running::job))
                 .mapToLong(MergePolicy.Job::bytes)
                 .sum();
@@ -202,7 +210,8 @@ final class Compactor implements AutoCloseable {
             for (MergePolicy.Job job : jobs) {
                 List<MergePolicy.Job> started =
                         running.stream().map(Running::job).toList();
-                if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)) {
+                if (!MergePolicy.waitsItsTurn(job, jobs.size(), started, nodes, today)
+                        && !setbacks.isPaused(job, Threads.nowMillis())) {
                     chooseWorker(job).ifPresent(worker -> start(root, job, worker, jobs.size() == 1));
                 }
             }

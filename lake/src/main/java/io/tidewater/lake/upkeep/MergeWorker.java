@@ -165,7 +165,10 @@ public final class MergeWorker implements AutoCloseable {
         Queue<FileCache.Lease> leases = new ConcurrentLinkedQueue<>();
         try {
             List<Path> paths = Threads.inParallel(job.inputs(), input -> {
-                FileCache.Lease lease = cache.open(input.key(), input.file().sizeBytes(), deadline);
+                // Such a file was written when the cache was larger, and must still be rewritten for retention.
+                FileCache.Lease lease = input.file().sizeBytes() > cache.capacityBytes() / 2
+                        ? uploader.download(input.file(), deadline)
+                        : cache.open(input.key(), input.file().sizeBytes(), deadline);
                 leases.add(lease);
                 return lease.path();
             });

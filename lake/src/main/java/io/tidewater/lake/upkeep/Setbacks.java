@@ -18,6 +18,10 @@ final class Setbacks {
     /** One node that dies during a merge is an ordinary fault, and two may be. */
     private static final int LOSSES_TO_PARK = 3;
 
+    /** A merge that keeps failing may fetch its inputs each time, so it pauses long enough to hold that to this rate. */
+    private static final long RETRY_BYTES_PER_MILLI = 4 << 10;
+
+    private static final int FAILURES_TO_PAUSE = 3;
     private static final long FIRST_PARK_MILLIS = 30_000;
     private static final int MAX_DOUBLINGS = 9;
     private static final long FORGET_MILLIS = 3_600_000;
@@ -29,6 +33,8 @@ final class Setbacks {
         final Set<Worker> lost = new HashSet<>();
         int maxInputs = Integer.MAX_VALUE;
         int timeouts;
+        int failures;
+        long pausedUntilMillis = Long.MIN_VALUE;
 
         /** The end of its pause if it is parked, and no earlier than its last failure. */
         long untilMillis = Long.MIN_VALUE;
@@ -59,6 +65,23 @@ final class Setbacks {
 
     void timedOut(MergePolicy.Job job, long nowMillis) {
         pasts(job, nowMillis).forEach(past -> past.timeouts++);
+    }
+
+    /** The worker has said why it could not do the merge. */
+    void failed(MergePolicy.Job job, long nowMillis) {
+        for (Past past : pasts(job, nowMillis)) {
+            if (++past.failures >= FAILURES_TO_PAUSE) {
+                past.pausedUntilMillis = nowMillis + job.bytes() / RETRY_BYTES_PER_MILLI;
+            }
+        }
+    }
+
+    boolean isPaused(MergePolicy.Job job, long nowMillis) {
+        return known(job).stream().anyMatch(past -> nowMillis < past.pausedUntilMillis);
+    }
+
+    boolean hasFailed(MergePolicy.Job job) {
+        return known(job).stream().anyMatch(past -> past.failures > 0);
     }
 
     void succeeded(MergePolicy.Job job) {

@@ -1,6 +1,7 @@
 package io.tidewater.lake.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.Floors;
@@ -10,6 +11,8 @@ import io.tidewater.core.wire.Records;
 import io.tidewater.lake.format.CommitId;
 import io.tidewater.lake.format.FileEntry;
 import io.tidewater.lake.format.Keys;
+import io.tidewater.lake.format.ManifestCodec;
+import io.tidewater.lake.format.ManifestRef;
 import io.tidewater.lake.format.Root;
 import io.tidewater.lake.format.Snapshot;
 import io.tidewater.lake.testing.FaultyStore;
@@ -17,6 +20,7 @@ import io.tidewater.lake.testing.LoneTable;
 import io.tidewater.lake.testing.OutsideReader;
 import io.tidewater.lake.testing.Tables;
 import io.tidewater.spi.lake.ColumnBounds;
+import io.tidewater.spi.lake.DataFile;
 import io.tidewater.spi.log.LogMark;
 import io.tidewater.spi.log.PartitionState;
 import io.tidewater.spi.table.TableDefinition;
@@ -27,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitPlanTest {
     private final LoneTable table = new LoneTable(Tables.readings(2), new FaultyStore());
@@ -137,6 +143,46 @@ class CommitPlanTest {
         }
         OutsideReader outside = new OutsideReader(table.store);
         assertThat(outside.locations(outside.current().newScan())).hasSize(600).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-86_400_000, 86_400_000})
+    void theStableTagGoesOnMovingAfterOneCommitUnderAWrongClock(long errorMillis) {
+        long startMillis = 1_000_000_000;
+        Root root = Root.beforeFirst(Tables.readings(1));
+        for (int minute = 0; minute < 200; minute++) {
+            CommitPlan plan = new CommitPlan(root.withManifests(List.of()), _ -> List.of(), Tables.settings());
+            plan.offer(Tables.append(root, Tables.file(root.version(), 0, 1, 0, 1)));
+            long nowMillis = startMillis + 60_000L * minute;
+            root = plan.prepare(minute, nowMillis + (minute == 70 ? errorMillis : 0), key -> key)
+                    .root();
+
+            assertThat(root.version() - root.kept().getLast().version()).isLessThanOrEqualTo(15);
+            assertThat(root.kept()).hasSizeLessThanOrEqualTo(7);
+            if (errorMillis < 0 && minute >= 60) {
+                assertThat(root.version() - root.kept().getFirst().version()).isGreaterThanOrEqualTo(60);
+            }
+        }
+    }
+
+    @Test
+    void aManifestThatTheStoreHasChangedIsNotBelieved() {
+        try (LoneTable lone = new LoneTable(Tables.readings(1), new FaultyStore())) {
+            FileEntry entry = lone.append(Tables.file(1, 0, 100, 0, 1));
+            ManifestRef ref = lone.root().manifests().getFirst();
+            DataFile moved = Keys.describe(entry.key(), 800, 100, List.of(Tables.bounds(4, 2, 3)));
+            byte[] other = ManifestCodec.encode(
+                    lone.root().table(),
+                    entry.addedVersion(),
+                    false,
+                    List.of(new FileEntry(moved, entry.day(), entry.sourceVersion(), entry.addedVersion())),
+                    lone.store::locationOf);
+
+            assertThat(ManifestCodec.decode(lone.root().table(), ref, lone.store.bytes(ref.key())))
+                    .hasSize(1);
+            assertThatThrownBy(() -> ManifestCodec.decode(lone.root().table(), ref, other))
+                    .hasMessageContaining(ref.key() + " is damaged");
+        }
     }
 
     @Test

@@ -39,6 +39,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     /** No larger file fits on the disk. */
     public volatile long freeBytes = Long.MAX_VALUE;
 
+    /** No larger file can be opened. */
+    public volatile long capacityBytes = Long.MAX_VALUE;
+
     /** Runs before each seal, and may block. */
     public volatile Runnable beforeSeal = () -> {};
 
@@ -114,6 +117,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public Lease open(String key, long sizeBytes, Deadline deadline) {
+        if (sizeBytes > capacityBytes) {
+            throw new TidewaterException(ErrorCode.OVERLOADED, "The file cache has no room");
+        }
         byte[] bytes = copiesDamaged && !forgotten.contains(key)
                 ? new byte[0]
                 : store.getRange(key, 0, (int) sizeBytes, deadline);
@@ -123,6 +129,11 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     @Override
     public Lease open(String key, long sizeBytes, List<Piece> pieces, Deadline deadline) {
         return open(key, sizeBytes, deadline);
+    }
+
+    @Override
+    public long capacityBytes() {
+        return capacityBytes;
     }
 
     @Override

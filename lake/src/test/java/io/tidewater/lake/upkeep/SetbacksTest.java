@@ -48,6 +48,17 @@ class SetbacksTest {
     }
 
     @Test
+    void aLargeMergeThatKeepsFailingIsTriedSeldom() {
+        MergePolicy.Job large = jobOf(List.of(new FileEntry(Tables.file(1, 1, 8 << 20, 0, 1), 0, 1, 1)));
+        setbacks.failed(large, 0);
+        setbacks.failed(large, 0);
+        assertThat(setbacks.isPaused(large, 0)).isFalse();
+        setbacks.failed(large, 0);
+        assertThat(setbacks.isPaused(large, 16_000)).isTrue();
+        assertThat(setbacks.isPaused(large, 17_000)).isFalse();
+    }
+
+    @Test
     void aMergeThatRanOutOfTimeGetsMore() {
         setbacks.timedOut(job, 0);
         setbacks.timedOut(job, 0);

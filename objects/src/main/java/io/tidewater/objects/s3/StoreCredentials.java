@@ -1,11 +1,13 @@
 package io.tidewater.objects.s3;
 
+import io.tidewater.core.Deadline;
 import io.tidewater.spi.node.Settings;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -16,10 +18,11 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.auth.StsAssumeRoleCredentialsProvider;
@@ -32,6 +35,7 @@ import software.amazon.awssdk.utils.SdkAutoCloseable;
  */
 final class StoreCredentials implements AutoCloseable {
     private static final String SESSION_NAME = "tidewater";
+    private static final long PROFILE_MILLIS = 1_000;
     private static final Duration STS_TIMEOUT = Duration.ofSeconds(10);
 
     enum Source {
@@ -54,6 +58,10 @@ final class StoreCredentials implements AutoCloseable {
     private final Deque<SdkAutoCloseable> owned = new ArrayDeque<>();
     private final AwsCredentialsProvider provider;
 
+    // Guarded by this.
+    private @Nullable ProfileFile profiles;
+    private Deadline profilesDue = Deadline.afterMillis(0);
+
     StoreCredentials(Settings settings) {
         this.settings = settings;
         Source source = settings.get(StoreSettings.CREDENTIALS);
@@ -74,8 +82,26 @@ final class StoreCredentials implements AutoCloseable {
                         .build());
     }
 
+    /** The SDK's providers throw whatever their files give. To a request, each such failure is a store that cannot be reached. */
     AwsCredentialsProvider provider() {
-        return provider;
+        return () -> {
+            try {
+                return provider.resolveCredentials();
+            } catch (SdkException e) {
+                throw e;
+            } catch (RuntimeException e) {
+                throw SdkClientException.create("There are no credentials for the store: " + e);
+            }
+        };
+    }
+
+    /** The SDK's own supplier misses a file that is renamed into place with an older time, or that did not exist at the start. */
+    private synchronized ProfileFile profiles() {
+        if (profiles == null || profilesDue.hasPassed()) {
+            profiles = ProfileFile.defaultProfileFile();
+            profilesDue = Deadline.afterMillis(PROFILE_MILLIS);
+        }
+        return profiles;
     }
 
     @Override
@@ -88,7 +114,7 @@ final class StoreCredentials implements AutoCloseable {
             case KEYS -> keys();
             case PROFILE ->
                 own(ProfileCredentialsProvider.builder()
-                        .profileFile(ProfileFileSupplier.defaultSupplier())
+                        .profileFile(this::profiles)
                         .build());
             case WEB_IDENTITY -> {
                 require(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.node.Settings;
@@ -17,8 +18,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +125,30 @@ class StoreCredentialsTest {
         write("credentials", profile.formatted("first"));
         try (StoreClient client = connect(Map.of("store.credentials", "profile"))) {
             assertRotates(client, () -> write("credentials", profile.formatted("second")));
+        }
+    }
+
+    @Test
+    void withoutAProfileTheStoreIsDownUntilOneIsRenamedIntoPlaceHoweverOld() throws IOException {
+        String profile = "[default]%naws_access_key_id=%1$s%naws_secret_access_key=s%naws_session_token=%1$s-token%n";
+        try (StoreClient client = connect(Map.of("store.credentials", "profile"))) {
+            for (String key : List.of("first", "second")) {
+                Waiting.await("the store is down", () -> {
+                    try {
+                        client.store().get("any", Deadline.afterMillis(60_000));
+                    } catch (TidewaterException e) {
+                        assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+                    }
+                    return client.store().isKnownDown();
+                });
+                Path staged = Files.writeString(directory.resolve("old"), profile.formatted(key));
+                Files.setLastModifiedTime(staged, FileTime.fromMillis(0));
+                Files.move(staged, directory.resolve("credentials"), StandardCopyOption.ATOMIC_MOVE);
+
+                Waiting.await("the store is back", () -> !client.store().isKnownDown());
+                assertThat(signerOf(client)).startsWith(key);
+                write("credentials", "Error: the agent could not log in\n");
+            }
         }
     }
 

@@ -1,17 +1,10 @@
 package io.tidewater.spi.objects;
 
 import io.tidewater.core.Deadline;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,16 +40,6 @@ public interface ObjectStore {
 
     /** Checks the bytes as it sends them. If they are not the writer's, it stores nothing and fails with {@link CheckedFile#damaged}. */
     void putFile(String key, CheckedFile file, Deadline deadline);
-
-    /** For a file whose writer kept no checksum. */
-    default void putFile(String key, Path file, Deadline deadline) {
-        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
-            long sizeBytes = in.transferTo(OutputStream.nullOutputStream());
-            putFile(key, new CheckedFile(file, sizeBytes, (int) in.getChecksum().getValue()), deadline);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
 
     /**
      * Makes one attempt at a conditional PUT. With a null {@code etag} the key must be absent.

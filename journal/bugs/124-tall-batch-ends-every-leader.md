@@ -1,0 +1,16 @@
+# One batch of very many narrow rows ended every leader
+
+**Found by** three independent testers (models), on the log, the lake and the guards.
+
+**How it showed.** One write of 33 million BOOLEAN values was acknowledged, and every node that tried to seal it ran out of heap.
+
+**Cause.** A slice never cut a batch, and sorting keeps about 40 bytes for each row.
+
+**Fix.** `Steps` cuts inside batches. Two relatives came up while reading. Such a batch may be sent to a table of 1,000 columns, and every file had
+all of a table's columns, so its footer alone would have filled the heap. A file now leaves out the columns that none of its rows has.
+And since one wide row in the same seal would bring them all back, a seal takes at most 256 million cells, and a record with more is
+sealed alone. It waits for its partition's turn, so that neither it nor the other partitions starve.
+
+**Cost.** Files of one table differ in their columns more often. Readers already had to allow for that after `ADD COLUMN`.
+
+**Tests.** `LeastHeapTest` seals and merges seven shapes side by side in a process with 144 MiB of heap, and compares every value (`TALL`). `SealLimitTest` covers the record that goes alone.
