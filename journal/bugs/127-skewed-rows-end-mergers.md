@@ -26,4 +26,4 @@ The backstop lives in the committer's memory. It prefers other nodes for such a 
 **Cost.** Text columns are loaded once more, to be measured. Pages may have any number of rows. A level in a file's name may have a leading zero.
 
 **Tests.** `LeastHeapTest` seals and merges seven shapes side by side in a process with 144 MiB of heap, and compares every value (`SKEWED`, `HUGE_VALUE`, `SWELLING`). `SetbacksTest` and
-`BoundedWorkTest.aMergeThatIsTooLargeForItsWorkerIsDoneInParts` cover the backstop. No test kills real workers until files are parked.
+`BoundedWorkTest` cover the backstop.

@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.lake.testing.FakeFiles;
 import io.tidewater.lake.testing.LakeCluster;
 import io.tidewater.lake.testing.Tables;
+import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.task.Threads;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(180)
 class BoundedWorkTest {
     @Test
     void aBacklogIsPinnedOnlyAsFastAsItIsEncoded(@TempDir Path directory) {
@@ -35,6 +42,34 @@ class BoundedWorkTest {
             cluster.sealNow();
             cluster.awaitDurable();
             cluster.assertAllDurable();
+        }
+    }
+
+    @Test
+    void filesWhoseMergeEndsThreeNodesAreParkedAndNamed(@TempDir Path directory) throws InterruptedException {
+        try (LakeCluster cluster = new LakeCluster(directory, 4, Tables.readings(1))) {
+            cluster.setState(0, Member.State.UP, Set.of(Member.Role.INGEST));
+            cluster.publish();
+            BlockingQueue<Integer> merging = new LinkedBlockingQueue<>();
+            IntStream.range(0, 4)
+                    .forEach(index -> cluster.node(index).files().beforeMerge = () -> {
+                        merging.add(index);
+                        Threads.backOff(600_000);
+                    });
+            cluster.writeDurably(0, 1);
+            cluster.writeDurably(0, 2);
+
+            for (int deaths = 0; deaths < 3; deaths++) {
+                cluster.kill(merging.take());
+                cluster.publish();
+            }
+
+            String key = cluster.currentFiles().getFirst().key();
+            await(
+                    "the files are named",
+                    () -> cluster.node(0).host().context().background().failing().stream()
+                            .anyMatch(failing -> failing.error().contains(key)));
+            assertThat(merging).isEmpty();
         }
     }
 

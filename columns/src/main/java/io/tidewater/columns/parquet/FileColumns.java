@@ -9,19 +9,28 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The columns of a new file, under the names that they have there. One that no row has is left out, like one that was added
- * later, so that many narrow rows of a wide table make a narrow file.
+ * The columns of a new file, under the names that they have there. Those that no row has are left out only if there are very
+ * many such cells, as when millions of narrow rows go to a wide table: pyiceberg lets a missing column pass some filters that a
+ * null does not.
  *
+ * @param filled the fields that the rows have
  * @param dropped the fields that the table no longer has. They stay for as long as rows have them, since older cuts read them
  */
-record FileColumns(TableDefinition table, List<Column> all, BitSet dropped) {
+record FileColumns(TableDefinition table, List<Column> all, BitSet filled, BitSet dropped) {
     private static final String DROPPED_PREFIX = "_tidewater_dropped_";
 
+    /** Beyond this, the chunks of nulls alone could fill a footer. */
+    private static final long MAX_ABSENT_CELLS = 512 << 20;
+
     /** @param fields those that the rows have */
-    static FileColumns of(TableDefinition table, BitSet fields) {
+    static FileColumns of(TableDefinition table, BitSet fields, long rowCount) {
         if (fields.length() - 1 > table.schema().lastFieldId()) {
             throw new IllegalStateException("Rows have a column that this node has not yet heard of");
         }
+        long absent = table.schema().columns().stream()
+                .filter(column -> !fields.get(column.fieldId()))
+                .count();
+        boolean hasAll = absent * rowCount <= MAX_ABSENT_CELLS;
         List<Column> all = new ArrayList<>(List.of(Column.PARTITION, Column.POSITION));
         Set<String> names = new HashSet<>();
         table.schema().columns().forEach(column -> names.add(column.name()));
@@ -30,7 +39,7 @@ record FileColumns(TableDefinition table, List<Column> all, BitSet dropped) {
         for (Column column : table.schema().columns()) {
             int fieldId = column.fieldId();
             dropped.clear(fieldId);
-            if (fields.get(fieldId) || !column.nullable() || isIndexed(table, fieldId)) {
+            if (hasAll || fields.get(fieldId) || !column.nullable() || isIndexed(table, fieldId)) {
                 // pyiceberg takes a dot in a file's column name for a path. Iceberg's own writers escape it in this
                 // way.
                 String name =
@@ -42,7 +51,7 @@ record FileColumns(TableDefinition table, List<Column> all, BitSet dropped) {
             Column last = Column.lastIn(table.schemas(), fieldId).orElseThrow();
             all.add(new Column(fieldId, unused(DROPPED_PREFIX + fieldId, names), last.type(), true));
         });
-        return new FileColumns(table, List.copyOf(all), dropped);
+        return new FileColumns(table, List.copyOf(all), fields, dropped);
     }
 
     /** Those that batches have. */

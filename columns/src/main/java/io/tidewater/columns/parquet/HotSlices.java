@@ -50,7 +50,8 @@ final class HotSlices {
 
     private static Slice.Loader loaderOf(List<HotBatch> batches, FileColumns columns, long copiedBytes) {
         List<Column> present = columns.ofUser().stream()
-                .filter(column -> !columns.dropped().get(column.fieldId()))
+                .filter(column -> columns.filled().get(column.fieldId())
+                        && !columns.dropped().get(column.fieldId()))
                 .toList();
         List<HotBatch> joined = TinyBatches.join(batches, present, copiedBytes);
         return (fieldId, into, afterPart) -> {

@@ -4,6 +4,7 @@ import io.tidewater.columns.vector.Extent;
 import io.tidewater.columns.vector.Values;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
 import io.tidewater.spi.table.TableDefinition;
 import java.io.IOException;
@@ -32,6 +33,9 @@ final class MergeInputs implements AutoCloseable {
     /** Those that have a value in some row. */
     private final BitSet fields = new BitSet();
 
+    /** Those that some file leaves out. */
+    private final BitSet lacked = new BitSet();
+
     private long chunkCount;
 
     MergeInputs(TableDefinition table) {
@@ -42,6 +46,12 @@ final class MergeInputs implements AutoCloseable {
         FileSource file = new FileSource(path);
         files.add(file);
         Footer footer = Footer.read(file);
+        BitSet own = new BitSet();
+        footer.columns.forEach(column -> own.set(column.fieldId()));
+        table.schema().columns().stream()
+                .mapToInt(Column::fieldId)
+                .filter(id -> !own.get(id))
+                .forEach(lacked::set);
         for (Footer.Group group : footer.groups) {
             Footer.Pages pages = footer.pagesOf(group, file);
             groups.add(new PageRun(file, footer, group, pages, 0, pages.count()));
@@ -60,8 +70,15 @@ final class MergeInputs implements AutoCloseable {
         }
     }
 
+    /** A merge leaves out no column that all its inputs have, even if it is null throughout. */
     FileColumns columns() {
-        return FileColumns.of(table, fields);
+        BitSet kept = (BitSet) fields.clone();
+        table.schema().columns().stream()
+                .mapToInt(Column::fieldId)
+                .filter(id -> !lacked.get(id))
+                .forEach(kept::set);
+        return FileColumns.of(
+                table, kept, groups.stream().mapToLong(PageRun::rowCount).sum());
     }
 
     /**

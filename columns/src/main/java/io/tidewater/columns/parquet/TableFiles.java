@@ -73,7 +73,10 @@ public final class TableFiles implements ParquetFiles {
     @Override
     public Written seal(TableDefinition table, HotRows rows) {
         List<HotBatch> batches = rows.batches();
-        FileColumns columns = FileColumns.of(table, fieldsOf(batches));
+        FileColumns columns = FileColumns.of(
+                table,
+                fieldsOf(batches),
+                batches.stream().mapToLong(HotBatch::rowCount).sum());
         // A backfill gets row groups of its own, which queries of recent time can then skip.
         long sinceMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() - RECENT_MILLIS);
         List<Slice> slices = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.tidewater.derived.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Floors;
@@ -12,11 +13,13 @@ import io.tidewater.derived.piece.Bounds;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.piece.PieceWriter;
 import io.tidewater.peers.testing.LoopbackNode;
+import io.tidewater.spi.objects.CheckedFile;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.testing.MemoryObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -56,6 +59,27 @@ class SavedPiecesTest {
         }
     }
 
+    @Test
+    void aPieceThatTheDiskHasChangedIsNotSaved() throws IOException {
+        Path scratch = directory.resolve("scratch");
+        MemoryObjectStore store = new MemoryObjectStore();
+        CountingCache cache = new CountingCache(directory.resolve("copy"), Long.MAX_VALUE);
+        try (PieceWriter writer = new PieceWriter(List.of(Column.POSITION), () -> scratch, null);
+                Piece piece = writer.finish(PositionRanges.of(0, 0, 1), Floors.NO_TIME, 0);
+                LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
+                Workers workers = new Workers(node.context());
+                SavedPieces saved = new SavedPieces(
+                        new Neighbours(node.context(), null, null, null, store, cache, null, null), workers)) {
+            byte[] bytes = Files.readAllBytes(scratch);
+            bytes[5] ^= 1;
+            Files.write(scratch, bytes, StandardOpenOption.WRITE);
+
+            assertThatThrownBy(() -> saved.upload(piece, "key")).matches(CheckedFile::isDamage);
+            assertThat(store.get("key", Deadline.afterMillis(60_000))).isEmpty();
+            assertThat(piece.isDamaged()).isTrue();
+        }
+    }
+
     private static Manifest.Entry entry(String key, long sizeBytes) {
         return new Manifest.Entry(key, sizeBytes, "n1", Bounds.UNKNOWN);
     }
@@ -85,7 +109,7 @@ class SavedPiecesTest {
 
         @Override
         public Path scratchFile() {
-            throw new UnsupportedOperationException();
+            return file;
         }
 
         @Override

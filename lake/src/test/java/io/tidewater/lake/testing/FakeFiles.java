@@ -45,6 +45,9 @@ public final class FakeFiles implements ParquetFiles, FileCache {
     /** Runs before each seal, and may block. */
     public volatile Runnable beforeSeal = () -> {};
 
+    /** Runs before each merge, and may block. */
+    public volatile Runnable beforeMerge = () -> {};
+
     /** A merge of more files is too large. */
     public volatile int maxInputs = Integer.MAX_VALUE;
 
@@ -96,6 +99,7 @@ public final class FakeFiles implements ParquetFiles, FileCache {
 
     @Override
     public List<Written> merge(TableDefinition table, List<Path> inputs, Merge how) {
+        beforeMerge.run();
         if (inputs.size() > maxInputs) {
             throw new TidewaterException(ErrorCode.TOO_LARGE, "The files have too many row groups");
         }

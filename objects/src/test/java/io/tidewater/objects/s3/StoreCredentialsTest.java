@@ -130,7 +130,6 @@ class StoreCredentialsTest {
 
     @Test
     void withoutAProfileTheStoreIsDownUntilOneIsRenamedIntoPlaceHoweverOld() throws IOException {
-        String profile = "[default]%naws_access_key_id=%1$s%naws_secret_access_key=s%naws_session_token=%1$s-token%n";
         try (StoreClient client = connect(Map.of("store.credentials", "profile"))) {
             for (String key : List.of("first", "second")) {
                 Waiting.await("the store is down", () -> {
@@ -141,7 +140,9 @@ class StoreCredentialsTest {
                     }
                     return client.store().isKnownDown();
                 });
-                Path staged = Files.writeString(directory.resolve("old"), profile.formatted(key));
+                Path staged = Files.writeString(
+                        directory.resolve("old"),
+                        "[default]%naws_access_key_id=%s%naws_secret_access_key=s%n".formatted(key));
                 Files.setLastModifiedTime(staged, FileTime.fromMillis(0));
                 Files.move(staged, directory.resolve("credentials"), StandardCopyOption.ATOMIC_MOVE);
 

@@ -349,6 +349,24 @@ class TableFilesTest {
     }
 
     @Test
+    void aColumnThatNoRowHasIsWrittenAllTheSame() throws IOException {
+        TableDefinition table = SampleRows.table(1, 0, 0, SampleRows.schema(1, BIGINT, TEXT));
+        ColumnBatch row =
+                new BatchBuilder(table.schema().columns()).addRow(1, null).buildForWrite();
+        Written sealed = seal(table, List.of(new HotBatch(0, 1, row, 0, 1)));
+        Written merged = files.merge(table, List.of(sealed.path()), new Merge(false, 1 << 20, Floors.NONE))
+                .getFirst();
+
+        for (Path path : pathsOf(List.of(sealed, merged))) {
+            try (FileSource file = new FileSource(path)) {
+                assertThat(Footer.read(file).columns)
+                        .extracting(Column::fieldId)
+                        .containsExactly(1, 2, 3, 4);
+            }
+        }
+    }
+
+    @Test
     void namesInAFileHaveNoDotAndAreUnique() throws IOException {
         List<Column> columns = List.of(
                 new Column(3, "gone", BIGINT, true),
