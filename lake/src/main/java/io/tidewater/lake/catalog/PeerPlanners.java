@@ -34,10 +34,15 @@ public final class PeerPlanners implements Planners {
 
     private final NodeContext node;
     private final Cluster cluster;
+    private final LongAdder unanswered;
 
     public PeerPlanners(NodeContext node, Cluster cluster) {
         this.node = node;
         this.cluster = cluster;
+        this.unanswered = node.metrics()
+                .counter(
+                        "lake_unanswered_prunes_total",
+                        "Manifests that this node read itself, since their own node was busy or slow");
     }
 
     public static void serve(NodeContext node, NodeCatalog catalog, Threads threads) {
@@ -67,6 +72,7 @@ public final class PeerPlanners implements Planners {
                     .map(owner -> deadline.await(node.peers().call(owner, PRUNE, question, TIMEOUT_MILLIS)))
                     .map(Answer::files);
         } catch (TidewaterException e) {
+            unanswered.increment();
             Trouble.report("Having another node read " + question.manifest().key(), e);
             return Optional.empty();
         }

@@ -51,7 +51,12 @@ class SpreadPlanningTest {
             cluster.store.beforeGet = reads::add;
             assertThat(plan(cluster.pinCurrent(0))).isEqualTo(expected);
             assertThat(plan(cluster.pinCurrent(1))).isEqualTo(expected);
-            assertThat(reads).filteredOn(key -> key.endsWith(".avro")).hasSize(DAYS - 2);
+            // A node that is busy, or takes over 5 s on a starved machine, is stood in for too.
+            int stoodIn = (int) cluster.nodes().stream()
+                    .mapToDouble(node -> node.metric("lake_unanswered_prunes_total"))
+                    .sum();
+            assertThat(stoodIn).isLessThan(2 * (DAYS - 2));
+            assertThat(reads).filteredOn(key -> key.endsWith(".avro")).hasSizeBetween(DAYS - 2, DAYS - 2 + stoodIn);
 
             // The others have not heard of it.
             cluster.kill(2);

@@ -51,6 +51,8 @@ public final class LoneTable implements AutoCloseable {
         this.catalog = newCatalog();
         this.writer = new TableWriter(Tables.ID, catalog, settings, 1, TableWriter.NO_TERM);
         writer.create(table, LakeCluster.deadline());
+        // The store may have had the table already.
+        catalog.refresh(Tables.ID, LakeCluster.deadline());
     }
 
     /** The catalog of a node that has nothing cached. */
