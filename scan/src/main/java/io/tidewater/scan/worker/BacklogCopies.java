@@ -5,6 +5,7 @@ import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.TablePlacement;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.lake.ParquetFiles;
+import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
 import java.io.IOException;
@@ -29,6 +30,9 @@ final class BacklogCopies {
     private static final int HURRIED_SWEEPS = 2;
 
     private static final int MAX_IDLE_SWEEPS = 600;
+
+    /** Millions of narrow rows beside one wide one would make a footer too large for the heap. They are read from the log. */
+    private static final long MAX_CELLS = 2L << 30;
 
     /** Copying stops while the disk has less room than this many stretches, which leaves it to the log. */
     private static final int SPARE_STRETCHES = 16;
@@ -153,6 +157,11 @@ final class BacklogCopies {
             TablePlacement table = parts.cluster().state().tables().get(tableId);
             boolean more = !copies.missingOf(backlog).minus(rows.covered()).isEmpty();
             if (table == null || bytes == 0 || !(more || bytes >= parts.stretchBytes())) {
+                return false;
+            }
+            long rowCount =
+                    rows.batches().stream().mapToLong(HotBatch::rowCount).sum();
+            if (rowCount * table.definition().schema().lastFieldId() > MAX_CELLS) {
                 return false;
             }
             copies.add(parts.parquet().seal(table.definition(), rows), rows);
