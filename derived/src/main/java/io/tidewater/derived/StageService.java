@@ -5,6 +5,7 @@ import io.tidewater.core.TidewaterException;
 import io.tidewater.derived.build.Derivation;
 import io.tidewater.derived.build.Keeper;
 import io.tidewater.derived.build.Loan;
+import io.tidewater.derived.build.Prover;
 import io.tidewater.derived.node.Neighbours;
 import io.tidewater.derived.node.StageSettings;
 import io.tidewater.derived.node.Workers;
@@ -104,6 +105,7 @@ public final class StageService implements DerivedStages, AutoCloseable {
                 Loan.ASK,
                 (inquiry, _) -> CompletableFuture.completedFuture(
                         new Loan.Answer(require(inquiry.stage()).state().lend(inquiry.epochs(), inquiry.asker()))));
+        peers.serve(Prover.ASK, (question, _) -> Prover.answer(question, parts));
         new PieceServer(parts, this::require, shared.saved(), workers).serve();
         parts.hotTier().onProgress(tableId -> eachStage(tableId, Derivation::wake));
         parts.catalog().onVersion(tableId -> eachStage(tableId, Derivation::catalogChanged));

@@ -80,8 +80,8 @@ public final class QueryPart implements AutoCloseable {
         Worker worker = new Worker(node, engine, cluster, hotTier, forScans, cache);
         ScanService scans = new ScanService(node, engine, cluster, forScans, cache, worker);
         ViewCompiler views = new ViewCompiler(engine);
-        DerivedPart derived =
-                DerivedPart.start(new Neighbours(node, cluster, hotTier, catalog, store, cache, engine, scans), views);
+        DerivedPart derived = DerivedPart.start(
+                new Neighbours(node, cluster, logs, hotTier, catalog, store, cache, engine, scans), views);
         RepeatedRollups remembering = new RepeatedRollups(scans, cluster, node.bytesFor(MemoryShare.REPEATED_ROLLUPS));
         Readers readers = new Readers(cuts, catalog, remembering, derived.views(), derived.searches());
         Coordinator coordinator = new Coordinator(node, engine, cluster, readers, writer, systemTables);

@@ -60,6 +60,7 @@ final class StageCluster implements AutoCloseable {
         Neighbours parts = new Neighbours(
                 loopback.context(),
                 table.cluster(),
+                table.logs(),
                 table.hotTier(id),
                 table.catalog(),
                 store,

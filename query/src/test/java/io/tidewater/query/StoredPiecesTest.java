@@ -23,7 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A view over a disk that damages its pieces, and over a slow store. */
+/** A view over a disk that damages its pieces, over a slow store, and over logs that lose rows. */
 class StoredPiecesTest {
     private static final ViewDefinition VIEW =
             Readings.view(107, "SELECT note, sum(wh) AS wh FROM readings GROUP BY note");
@@ -79,6 +79,26 @@ class StoredPiecesTest {
         });
         write("oil");
         cluster.awaitCaughtUp(VIEW.id());
+        assertViewIsRight();
+    }
+
+    @Test
+    void aFormerLeadersPiecesNeverOutliveTheirRows() {
+        start(new MemoryObjectStore());
+        save("durable");
+        write("lost");
+        cluster.awaitCaughtUp(VIEW.id());
+        cluster.table.move(0, "n2");
+        cluster.awaitCaughtUp(VIEW.id());
+        assertViewIsRight();
+
+        cluster.table.loseReplicas(0, "n3");
+
+        write("later");
+        assertViewIsRight();
+        save("saved");
+        cluster.running().forEach(cluster::kill);
+        StageCluster.NODES.forEach(cluster::start);
         assertViewIsRight();
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.core.Token;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.core.batch.ColumnVector;
 import io.tidewater.core.batch.ResultColumn;
@@ -31,7 +32,10 @@ import io.tidewater.spi.lake.TableVersion;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.table.TableDefinition;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,6 +67,7 @@ final class TableModel {
     private volatile Floors floors = Floors.NONE;
     private volatile ClusterState state = ClusterState.UNKNOWN;
     private volatile TableDefinition definition;
+    private volatile PositionRanges lost = PositionRanges.EMPTY;
     private long incarnation = 1;
     private boolean dropped;
 
@@ -129,6 +134,27 @@ final class TableModel {
         for (int partition = 0; partition < replicated.length; partition++) {
             move(partition, leader(partition));
         }
+    }
+
+    /** Loses one partition's rows that are not durable, as when all its replicas lose their disks. */
+    void loseReplicas(int partition, String leader) {
+        synchronized (this) {
+            rows.removeIf(batch -> batch.partition() == partition && batch.firstPosition() > durable[partition]);
+            lost = lost.plus(PositionRanges.of(partition, durable[partition], replicated[partition]));
+        }
+        move(partition, leader);
+    }
+
+    /** Only its waits work. */
+    PartitionLogs logs() {
+        InvocationHandler await = (_, _, arguments) -> ((List<?>) arguments[0])
+                        .stream()
+                                .map(Token.Mark.class::cast)
+                                .anyMatch(mark -> lost.contains(mark.partition(), mark.position()))
+                ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.POSITION_LOST, "Lost"))
+                : CompletableFuture.completedFuture(null);
+        return (PartitionLogs)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {PartitionLogs.class}, await);
     }
 
     void setMember(String id, Member.State memberState) {

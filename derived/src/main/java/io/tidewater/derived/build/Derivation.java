@@ -67,6 +67,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     private final Task loading;
     private final Task refreshing;
     private final Task borrowing;
+    private final Task proving;
     private final Task marking;
     private final Task following;
     private final Task catchingUp;
@@ -126,6 +127,8 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
                 "Taking over",
                 workers.waiting,
                 new Borrower(id, parts, state, this::reloadManifest, this::coverChanged, upkeepMillis));
+        this.proving =
+                task("Proving old pieces of", workers.waiting, new Prover(tableId, parts, state, this::coverChanged));
         this.refreshing =
                 task("Refreshing", workers.waiting, this::refresh).atMostEvery(Math.min(REFRESH_MILLIS, saveMillis));
         this.marking = task("Marking a step of", workers.marking, this::mark).atMostEvery(stepMillis);
@@ -191,8 +194,11 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
      * If the stage is some steps behind these ranges, or is filling a new gap in them, waits for it. Otherwise every read
      * would do the same work for itself, with the CPU that the stage needs.
      */
-    public void awaitSteps(PositionRanges tail, Deadline deadline) {
+    public void awaitSteps(PositionRanges tail, long[] cut, Deadline deadline) {
         try {
+            if (!state.isProven(tail, cut)) {
+                state.awaitProof(tail, deadline.atMostMillis(FILL_MILLIS));
+            }
             if (marks.size() > 1 && following.error().isEmpty() && !tail.liesWithin(state.reached())) {
                 waits.increment();
                 marks.awaitAllButNewest(deadline);
@@ -270,6 +276,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
         if (!state.isLoaded() || (isCommitter && !wasCommitter)) {
             loading.wake();
         }
+        proving.wake();
         saving.wake();
         marking.wake();
     }
@@ -311,6 +318,7 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
     /** There may be new gaps, which the next mark finds, and pieces that can now be saved. */
     private void coverChanged() {
         marking.wake();
+        catchingUp.wake();
         saving.wake();
         onAdvance.run();
     }
@@ -401,7 +409,18 @@ public final class Derivation implements CatchUp.Listener, AutoCloseable {
 
     @Override
     public void close() {
-        List.of(loading, refreshing, borrowing, marking, following, catchingUp, shortening, saving, merging, collecting)
+        List.of(
+                        loading,
+                        refreshing,
+                        borrowing,
+                        proving,
+                        marking,
+                        following,
+                        catchingUp,
+                        shortening,
+                        saving,
+                        merging,
+                        collecting)
                 .forEach(Task::close);
         manifests.close();
         state.close();

@@ -6,8 +6,8 @@ import io.tidewater.core.PositionRanges;
 import io.tidewater.derived.piece.Piece;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.spi.cluster.Assignment;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,9 @@ public final class DerivationState {
 
     /** The furthest that all rows have ever been covered. Reads stay exact while lost pieces are made again. */
     private final long[] reached;
+
+    /** By partition, the last epoch that is known to have all the chain's rows. See {@link Prover}. */
+    private final int[] provenEpochs;
 
     private Manifest manifest;
     private boolean loaded;
@@ -60,6 +64,7 @@ public final class DerivationState {
         this.reached = reachedBefore.clone();
         this.led = new LedPartitions(reachedBefore.length, self);
         this.passed = everywhere(-1);
+        this.provenEpochs = new int[reachedBefore.length];
     }
 
     public synchronized Manifest manifest() {
@@ -147,6 +152,58 @@ public final class DerivationState {
         changed(List.of());
     }
 
+    /** By leader, the chain's ranges that its epoch may have lost. */
+    synchronized Map<String, PositionRanges> doubts() {
+        PositionRanges doubted = chain.held().onlyPartitions(this::isInDoubt);
+        return IntStream.range(0, doubted.size())
+                .mapToObj(range -> led.leader(doubted.partition(range)))
+                .distinct()
+                .collect(Collectors.toMap(
+                        leader -> leader,
+                        leader -> doubted.onlyPartitions(
+                                partition -> led.leader(partition).equals(leader))));
+    }
+
+    private boolean isInDoubt(int partition) {
+        return provenEpochs[partition] < led.epoch(partition);
+    }
+
+    /** Takes a {@link Prover.Answer}, and returns whether it was news. */
+    synchronized boolean prove(PositionRanges ranges, int[] epochs) {
+        PositionRanges unasked = chain.held().minus(ranges);
+        boolean isNews = false;
+        for (int range = 0; range < ranges.size(); range++) {
+            int partition = ranges.partition(range);
+            PositionRanges before =
+                    PositionRanges.of(partition, Position.NONE, Position.of(Math.max(0, epochs[range]), 0));
+            if (epochs[range] > provenEpochs[partition] && !Chain.overlap(before, unasked)) {
+                provenEpochs[partition] = epochs[range];
+                isNews = true;
+            }
+        }
+        notifyAll();
+        return isNews;
+    }
+
+    /** Whether the chain's rows in these ranges' partitions are known to be among those up to the positions. */
+    synchronized boolean isProven(PositionRanges ranges, long[] positions) {
+        for (int range = 0; range < ranges.size(); range++) {
+            if (provenEpochs[ranges.partition(range)] < Position.epoch(positions[ranges.partition(range)])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns when no leader has yet to prove these ranges' partitions, or at the deadline. */
+    synchronized void awaitProof(PositionRanges ranges, Deadline deadline) throws InterruptedException {
+        while (!closed
+                && !deadline.hasPassed()
+                && !ranges.onlyPartitions(this::isInDoubt).isEmpty()) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline.nanos() - System.nanoTime());
+        }
+    }
+
     /** The rows since the last mark that nothing covers. A partition's earlier rows, and those of other epochs, are a gap. */
     synchronized PositionRanges slice(long[] mark) {
         PositionRanges.Builder slice = new PositionRanges.Builder();
@@ -169,13 +226,14 @@ public final class DerivationState {
         return gaps;
     }
 
-    /** The first gap of each partition, unless its former leader may turn out to hold it. */
+    /** The first gap of each partition, unless its former leader may turn out to hold it, or it may follow rows that are lost. */
     synchronized PositionRanges gapsToFill() {
         PositionRanges.Builder first = new PositionRanges.Builder();
         for (int range = 0; range < gaps.size(); range++) {
             int partition = gaps.partition(range);
             if ((range == 0 || gaps.partition(range - 1) != partition)
-                    && !led.unasked().containsKey(partition)) {
+                    && !led.unasked().containsKey(partition)
+                    && !isInDoubt(partition)) {
                 first.add(partition, gaps.after(range), gaps.through(range));
             }
         }
@@ -232,13 +290,17 @@ public final class DerivationState {
      */
     public record Snapshot(Manifest manifest, List<Piece> unsaved, PositionRanges unsavedRanges, List<Loan> loans) {}
 
-    public synchronized Snapshot snapshot(boolean withUnsaved) {
-        if (!withUnsaved) {
+    /** @param cut the positions of the partitions that the tail has */
+    public synchronized Snapshot snapshot(PositionRanges tail, long[] cut) {
+        if (tail.isEmpty()) {
             return new Snapshot(manifest, List.of(), PositionRanges.EMPTY, loans);
         }
-        List<Piece> pieces = new ArrayList<>();
-        chain.links().forEach(link -> pieces.add(link.piece().retain()));
-        return new Snapshot(manifest, pieces, chain.held(), loans);
+        boolean isAllProven = isProven(tail, cut);
+        List<Chain.Link> links = chain.links().stream()
+                .filter(link -> isAllProven || isProven(link.piece().ranges(), cut))
+                .toList();
+        List<Piece> pieces = links.stream().map(link -> link.piece().retain()).toList();
+        return new Snapshot(manifest, pieces, isAllProven ? chain.held() : Chain.rangesOf(links), loans);
     }
 
     synchronized void close() {
@@ -248,6 +310,18 @@ public final class DerivationState {
 
     private void changed(List<Piece> dropped) {
         release(dropped);
+        BitSet older = new BitSet();
+        PositionRanges held = chain.held();
+        for (int range = 0; range < held.size(); range++) {
+            if (Position.epoch(held.through(range)) < led.epoch(held.partition(range))) {
+                older.set(held.partition(range));
+            }
+        }
+        for (int partition = older.nextClearBit(0);
+                partition < reached.length;
+                partition = older.nextClearBit(partition + 1)) {
+            provenEpochs[partition] = Math.max(provenEpochs[partition], led.epoch(partition));
+        }
         PositionRanges open = PositionRanges.between(manifest.boundary(), everywhere(Long.MAX_VALUE))
                 .minus(chain.held());
         borrowed = Loan.narrow(borrowed, open::intersect);

@@ -133,7 +133,9 @@ public final class Keeper {
     private List<Chain.Link> durableLinks() {
         long[] durable = durable();
         return state.links().stream()
-                .filter(link -> durable != null && link.piece().ranges().liesWithin(durable))
+                .filter(link -> durable != null
+                        && link.piece().ranges().liesWithin(durable)
+                        && state.isProven(link.piece().ranges(), durable))
                 .toList();
     }
 

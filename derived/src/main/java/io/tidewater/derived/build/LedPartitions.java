@@ -53,6 +53,11 @@ final class LedPartitions {
         return leaders[partition].equals(self);
     }
 
+    /** Empty if it has none. */
+    String leader(int partition) {
+        return leaders[partition];
+    }
+
     int epoch(int partition) {
         return epochs[partition];
     }

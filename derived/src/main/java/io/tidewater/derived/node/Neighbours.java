@@ -5,6 +5,7 @@ import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.lake.Catalog;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.PartitionLogs;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
 import io.tidewater.spi.objects.ObjectStore;
@@ -13,6 +14,7 @@ import io.tidewater.spi.objects.ObjectStore;
 public record Neighbours(
         NodeContext node,
         Cluster cluster,
+        PartitionLogs logs,
         HotTier hotTier,
         Catalog catalog,
         ObjectStore store,

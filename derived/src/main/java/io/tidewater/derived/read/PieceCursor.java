@@ -21,10 +21,12 @@ import io.tidewater.derived.store.Edit;
 import io.tidewater.derived.store.Manifest;
 import io.tidewater.derived.store.SavedPieces;
 import io.tidewater.scan.task.SpareTime;
+import io.tidewater.spi.table.TableDefinition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,10 @@ final class PieceCursor implements AutoCloseable {
     private final Reduction reduction;
     private final BatchBuilder selected;
     private final boolean divisible;
+
+    /** The cut's positions in the tail's partitions. */
+    private final long[] ends;
+
     private final List<Piece> held = new ArrayList<>();
 
     private final Deque<ColumnBatch> hotBlocks = new ArrayDeque<>();
@@ -75,11 +81,20 @@ final class PieceCursor implements AutoCloseable {
         this.reduction = finder.reduction();
         this.selected = new BatchBuilder(plan.selection().columns());
         this.divisible = stage.kind().pieceColumns(stage.table()).contains(Column.POSITION);
+        this.ends = Objects.requireNonNullElseGet(plan.cut(), () -> endsOf(share.tail(), stage.table()));
+    }
+
+    private static long[] endsOf(PositionRanges tail, TableDefinition table) {
+        long[] positions = new long[table.partitionCount()];
+        for (int range = 0; range < tail.size(); range++) {
+            positions[tail.partition(range)] = tail.through(range);
+        }
+        return positions;
     }
 
     /** Chooses the pieces and reads the first page. */
     synchronized ReadProtocol.Opened begin(long cursorId) {
-        stage.awaitSteps(share.tail(), deadline.atMostMillis(plan.timeoutMillis() / 2));
+        stage.awaitSteps(share.tail(), ends, deadline.atMostMillis(plan.timeoutMillis() / 2));
         ReadProtocol.Opened chosen;
         try (SpareTime.Turn _ = stage.takeTurn(share.tail(), deadline)) {
             chosen = choose();
@@ -89,7 +104,7 @@ final class PieceCursor implements AutoCloseable {
 
     /** Gives the reply without its page. */
     private ReadProtocol.Opened choose() {
-        DerivationState.Snapshot snapshot = stage.state().snapshot(!share.tail().isEmpty());
+        DerivationState.Snapshot snapshot = stage.state().snapshot(share.tail(), ends);
         held.addAll(snapshot.unsaved());
         Manifest manifest = snapshot.manifest();
         Cover cover = new Cover(share.tail(), divisible, plan.floorMicros());

@@ -21,7 +21,7 @@ final class ReadProtocol {
      * What all nodes are told of a read.
      *
      * @param manifestVersion of the manifest that the coordinator planned with, or {@link #FINAL_PLAN}
-     * @param cut the cut's positions if a saved piece may pass them
+     * @param cut the cut's positions if a saved piece may pass them, or a share's tail may end before them
      */
     record Plan(
             StageId stage,

@@ -44,7 +44,7 @@ final class Shares {
     private final Peers peers;
     private final StageId stage;
     private final Cut cut;
-    private final long @Nullable [] limit;
+    private long @Nullable [] limit;
     private final Selection selection;
     private final Set<String> failed;
     private final Deadline deadline;
@@ -83,6 +83,7 @@ final class Shares {
             if (!lent.isEmpty() && running.contains(loan.holder())) {
                 byNode.merge(loan.holder(), lent, PositionRanges::plus);
                 rest = rest.minus(lent);
+                limit = cut.positions();
             }
         }
         Map<String, PositionRanges.Builder> led = new HashMap<>();

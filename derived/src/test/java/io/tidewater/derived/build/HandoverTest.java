@@ -43,7 +43,8 @@ class HandoverTest {
         older.follow(BEFORE, 1);
         append(older, PositionRanges.of(1, OLD_END, OLD_END + 1));
         assertThat(older.links()).hasSize(1);
-        assertThat(older.snapshot(false).loans()).containsExactly(new Loan("old", PositionRanges.of(1, 0, OLD_END)));
+        assertThat(older.snapshot(PositionRanges.EMPTY, new long[2]).loans())
+                .containsExactly(new Loan("old", PositionRanges.of(1, 0, OLD_END)));
     }
 
     @Test

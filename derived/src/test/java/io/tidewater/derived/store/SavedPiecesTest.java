@@ -43,7 +43,8 @@ class SavedPiecesTest {
         try (LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 Workers workers = new Workers(node.context());
                 SavedPieces saved = new SavedPieces(
-                        new Neighbours(node.context(), null, null, null, new MemoryObjectStore(), cache, null, null),
+                        new Neighbours(
+                                node.context(), null, null, null, null, new MemoryObjectStore(), cache, null, null),
                         workers)) {
             for (int number = 0; number < 2 * CAPACITY_PIECES; number++) {
                 saved.open(entry("idle" + number, sizeBytes), Deadline.afterMillis(60_000))
@@ -69,7 +70,7 @@ class SavedPiecesTest {
                 LoopbackNode node = new LoopbackNode("n1", directory, Map.of());
                 Workers workers = new Workers(node.context());
                 SavedPieces saved = new SavedPieces(
-                        new Neighbours(node.context(), null, null, null, store, cache, null, null), workers)) {
+                        new Neighbours(node.context(), null, null, null, null, store, cache, null, null), workers)) {
             byte[] bytes = Files.readAllBytes(scratch);
             bytes[5] ^= 1;
             Files.write(scratch, bytes, StandardOpenOption.WRITE);
