@@ -21,4 +21,4 @@ an old cut rightly reads merged pages that also hold later, wider rows. A new co
 **Cost.** Four bytes in a message. A faulty token that 0.3.0 gave out now gets `UNAVAILABLE` for as long as a value does not fit, where it gave a wrong one; take a new watermark.
 
 **Tests.** `MissedAlterTest.noPathReadsARowUnderAnOlderSchema` (four widenings and an added column, by seven ways of reading, hot and durable), and `RowFilterTest.aValueThatDoesNotFitIsNeverCut`.
-No test covers the `stale_ok` boundary.
+

@@ -227,7 +227,8 @@ final class CutChooser {
         return joined;
     }
 
-    private static List<Token.Mark> unproved(List<Token.Mark> marks, long @Nullable [] boundary) {
+    /** The marks that a catalog version's boundary does not show to have survived. */
+static List<Token.Mark> unproved(List<Token.Mark> marks, long @Nullable [] boundary) {
         return marks.stream()
                 .filter(mark -> boundary == null || !proves(boundary, mark))
                 .toList();

@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import java.util.stream.Collectors;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -91,6 +92,17 @@ final class LeaderWaits {
                     }
                 });
         return done;
+    }
+
+    /** The same for the partitions that it serves now, so that one without a quorum does not fail the others. It gives the rest. */
+    CompletableFuture<List<Token.Mark>> awaitServed(long tableId, List<Token.Mark> marks, Stage stage, Deadline deadline) {
+        long[] proved = marks.size() < 2 ? new long[0] : sources.logs().provePositions(tableId).getNow(new long[0]);
+        Map<Boolean, List<Token.Mark>> byServed = marks.stream()
+                .collect(Collectors.partitioningBy(mark -> mark.partition() < proved.length && proved[mark.partition()] >= 0));
+        List<Token.Mark> served = byServed.getOrDefault(true, List.of());
+        return served.isEmpty()
+                ? await(tableId, marks, stage, deadline).thenApply(_ -> List.of())
+                : await(tableId, served, stage, deadline).thenApply(_ -> byServed.getOrDefault(false, List.of()));
     }
 
     /** Only the log's thread knows whether a mark of an earlier epoch survived. */

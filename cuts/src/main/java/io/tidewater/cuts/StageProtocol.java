@@ -82,9 +82,9 @@ final class StageProtocol {
                 return answer;
             });
 
-    /** Completes when a stage has passed the marks. */
-    static final GroupMethod<Await, List<Token.Mark>, Empty> AWAIT =
-            new GroupMethod<>(700, "wait", Method.Lane.CONTROL, Codec.of(Await.class), MARKS, Codecs.NOTHING, false);
+    /** Completes when a stage has passed the marks, but for those that it gives back. */
+static final GroupMethod<Await, List<Token.Mark>, List<Token.Mark>> AWAIT =
+            new GroupMethod<>(700, "wait", Method.Lane.CONTROL, Codec.of(Await.class), MARKS, MARKS, false);
 
     /** Gives the replicated positions of the table with this ID. Every query asks it of every leader. */
     static final GroupMethod<Long, After, Replicated> CUT =
@@ -104,9 +104,7 @@ final class StageProtocol {
 
     /** Asks the leaders of some marks to wait until a stage has passed them. */
     static Round<Token.Mark> awaiting(Fanout fanout, long tableId, Supplier<Stage> stage, Deadline deadline) {
-        return marks -> Round.each(
-                fanout.ask(AWAIT, new Await(tableId, stage.get(), deadline.remainingMillis()), marks, deadline),
-                (_, passed) -> passed.thenApply(_ -> List.of()));
+        return marks -> fanout.ask(AWAIT, new Await(tableId, stage.get(), deadline.remainingMillis()), marks, deadline);
     }
 
     private StageProtocol() {}

@@ -1,5 +1,7 @@
 package io.tidewater.cuts;
 
+import java.util.Set;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class Stages implements Cuts {
     /** A follower looks again this often, which notices a leader that has gone silent. */
     private static final long FOLLOW_MILLIS = 2_000;
+
+    /** How long a leader that has just given its figures gets to say whether a token has survived. */
+    private static final long CHECK_MILLIS = 2_000;
 
     private final Fanout fanout;
     private final Cluster cluster;
@@ -75,7 +80,7 @@ public final class Stages implements Cuts {
         fanout.serve(
                 StageProtocol.AWAIT,
                 (wait, marks, _) ->
-                        waits.await(wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
+                        waits.awaitServed(wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
         fanout.serve(
                 StageProtocol.CUT,
                 (tableId, after, _) -> waits.await(
@@ -110,6 +115,11 @@ public final class Stages implements Cuts {
                 .thenCompose(table -> at.isEmpty()
                         ? chooser.latest(table, memoryOf(table), after, staleOk, deadline)
                         : chooser.exact(table, after, at, deadline));
+    }
+
+    @Override
+    public CompletableFuture<Floors> floors(long tableId, Deadline deadline) {
+        return floors.of(tableId, deadline);
     }
 
     @Override
@@ -196,10 +206,29 @@ public final class Stages implements Cuts {
                     // The figures come first: a row that is lost after the check would seem passed by any later figure.
                     long[] committed = catalog.knownBoundary(tableId);
                     return progress(tableId, deadline)
-                            .thenCompose(progress -> await(table.definition(), marks, Stage.ACCEPTED.name(), deadline)
-                                    .thenApply(_ -> TokenProgress.of(progress, committed, marks)));
+                            .thenCompose(progress -> unchecked(progress, committed, marks, deadline)
+                                    .thenApply(unchecked -> TokenProgress.of(progress, committed, marks, unchecked)));
                 }))
                 .toList();
+    }
+
+    /** The partitions of which nobody can say now whether their marks have survived. It fails if one is lost. */
+    private CompletableFuture<Set<Integer>> unchecked(
+            TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks, Deadline deadline) {
+        long tableId = progress.table().definition().id();
+        long[] accepted = progress.stages().getFirst().positions();
+        Map<Boolean, List<Token.Mark>> byLed = CutChooser.unproved(marks, committed).stream()
+                .collect(Collectors.partitioningBy(mark -> accepted[mark.partition()] != Watermarks.UNPROVEN));
+        Deadline patience = deadline.atMostMillis(CHECK_MILLIS);
+        return router.askInRounds(
+                        tableId,
+                        byLed.getOrDefault(true, List.of()),
+                        Token.Mark::partition,
+                        patience,
+                        StageProtocol.awaiting(fanout, tableId, () -> Stage.ACCEPTED, patience))
+                .thenApply(missing -> Stream.concat(missing.stream(), byLed.getOrDefault(false, List.of()).stream())
+                        .map(Token.Mark::partition)
+                        .collect(Collectors.toSet()));
     }
 
     /** Both readers and writers of a table may know how far it has got. */

@@ -1,5 +1,6 @@
 package io.tidewater.cuts;
 
+import java.util.Set;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
 import java.util.LinkedHashMap;
@@ -16,24 +17,23 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
     public record OfStage(List<Integer> waiting, List<Integer> unproven) {}
 
     /**
-     * The marks must have been checked against their epochs' ends.
-     *
-     * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
+     * @param unchecked the partitions whose marks have not been checked against their epochs' ends, so that no figure passes them
+ * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
      */
-    static TokenProgress of(TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks) {
+    static TokenProgress of(TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks, Set<Integer> unchecked) {
         Map<String, OfStage> stages = new LinkedHashMap<>();
         for (TableProgress.OfStage stage : progress.stages()) {
             long[] positions = stage.positions();
             boolean upToDurable = stage.stage().isInLog() || stage.stage().equals(Stage.DURABLE);
             long[] passed = committed != null && upToDurable ? committed : positions;
             List<Integer> waiting = marks.stream()
-                    .filter(mark -> Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
+                    .filter(mark -> unchecked.contains(mark.partition()) || Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
                     .map(Token.Mark::partition)
                     .distinct()
                     .sorted()
                     .toList();
             List<Integer> unproven = waiting.stream()
-                    .filter(partition -> positions[partition] == Watermarks.UNPROVEN)
+                    .filter(partition -> unchecked.contains(partition) || positions[partition] == Watermarks.UNPROVEN)
                     .toList();
             stages.put(stage.stage().name(), new OfStage(waiting, unproven));
         }

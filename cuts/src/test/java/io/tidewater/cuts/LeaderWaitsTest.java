@@ -57,6 +57,16 @@ class LeaderWaitsTest {
         assertThat(wait).isCompleted();
     }
 
+    @Test
+    void aPartitionWithoutAQuorumDoesNotFailTheOthers() {
+        answers.put("provePositions", CompletableFuture.completedFuture(new long[] {Position.of(1, 5), -1}));
+        Token.Mark served = new Token.Mark(1, 0, Position.of(1, 5));
+        Token.Mark stuck = new Token.Mark(1, 1, Position.of(1, 5));
+
+        assertThat(waits().awaitServed(1, List.of(served, stuck), Stage.REPLICATED, Deadline.afterMillis(60_000)))
+                .isCompletedWithValue(List.of(stuck));
+    }
+
     private LeaderWaits waits() {
         StageSources sources = new StageSources(
                 fake(PartitionLogs.class),

@@ -36,6 +36,12 @@ public final class LeaderRouter {
 
     private static final long MAX_LONGEST_PAUSE_MILLIS = 250;
 
+    /** Items that are still refused after this long may be going by old news, so the controller is asked for the latest. */
+    private static final long REFUSED_MILLIS = 2_000;
+
+    /** It covers an election. Without the controller this node cannot hear of another leader, so its caller should try elsewhere. */
+    private static final long NEWS_MILLIS = 6_000;
+
     /** A {@link Round} that takes one leader at a time. */
     public interface Ask<T> {
         /** Completes with the items that the node could not answer for. */
@@ -48,6 +54,9 @@ public final class LeaderRouter {
     private final ScheduledExecutorService timer;
     private final Set<Errand<?>> errands = ConcurrentHashMap.newKeySet();
     private final Map<Long, Leaders> leadersByTable = new ConcurrentHashMap<>();
+
+    /** Whether the controller answered. Guarded by this. */
+    private CompletableFuture<Boolean> news = CompletableFuture.completedFuture(true);
 
     public LeaderRouter(Cluster cluster, ScheduledExecutorService timer) {
         this.cluster = cluster;
@@ -64,7 +73,8 @@ public final class LeaderRouter {
     }
 
     /**
-     * Asks until every item is answered, an error is final, or the deadline passes.
+     * Asks until every item is answered, an error is final, or the deadline passes. It fails with UNAVAILABLE sooner if items are
+     * refused for seconds on end while the controller cannot be reached.
      *
      * @return the items that are still unanswered
      */
@@ -114,6 +124,13 @@ public final class LeaderRouter {
         return groups;
     }
 
+    private synchronized CompletableFuture<Boolean> askForNews() {
+        if (news.isDone()) {
+            news = cluster.refresh(Deadline.afterMillis(NEWS_MILLIS)).handle((_, failure) -> failure == null);
+        }
+        return news;
+    }
+
     /** Some items with the node that was taken for their leader. Attempts differ by identity. */
     private static final class Attempt<T> {
         final TablePlacement placement;
@@ -139,6 +156,10 @@ public final class LeaderRouter {
         private final List<Attempt<T>> resting = new ArrayList<>();
         private long pauseMillis;
         private @Nullable Future<?> retry;
+
+private long retriedAtMillis = Deadline.nowMillis();
+        private long refusedSinceMillis = retriedAtMillis;
+        private boolean awaitsNews;
 
         Errand(long tableId, ToIntFunction<T> partitionOf, Round<T> round) {
             this.tableId = tableId;
@@ -238,7 +259,40 @@ public final class LeaderRouter {
             long longestMillis =
                     Math.clamp(cluster.state().members().size(), MIN_LONGEST_PAUSE_MILLIS, MAX_LONGEST_PAUSE_MILLIS);
             pauseMillis = Math.clamp(pauseMillis * 2, FIRST_PAUSE_MILLIS, longestMillis);
-            retry = timer.schedule(() -> send(this::takeResting), pauseMillis, TimeUnit.MILLISECONDS);
+            retry = timer.schedule(this::sendAgain, pauseMillis, TimeUnit.MILLISECONDS);
+        }
+
+        private void sendAgain() {
+            if (isInDoubt()) {
+                askForNews().thenAccept(this::hear);
+            }
+            send(this::takeResting);
+        }
+
+        /** True once for each stretch of retries without a pause. */
+        private synchronized boolean isInDoubt() {
+            long now = Deadline.nowMillis();
+            if (now - retriedAtMillis > REFUSED_MILLIS) {
+                refusedSinceMillis = now;
+            }
+            retriedAtMillis = now;
+            boolean inDoubt = !awaitsNews && now - refusedSinceMillis >= REFUSED_MILLIS;
+            awaitsNews |= inDoubt;
+            return inDoubt;
+        }
+
+        private void hear(boolean reachedController) {
+            boolean isCutOff;
+            synchronized (this) {
+                awaitsNews = false;
+                refusedSinceMillis = Deadline.nowMillis();
+                isCutOff = !reachedController && refusedSinceMillis - retriedAtMillis <= REFUSED_MILLIS;
+            }
+            if (isCutOff) {
+                done.completeExceptionally(new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "This node reaches neither a partition's leader nor the controller; try another node"));
+            }
         }
 
         private Map<String, List<T>> takeResting(TablePlacement table) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.coordinator;
 
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
@@ -93,30 +94,7 @@ final class ReadPlanner {
         return new Split(cold, hot, cold.equals(durable) ? null : cold);
     }
 
-    /** Fails if files, from which the rows under the {@code committed} floors may be gone, cannot give the cut's answer. */
-    static void checkRetention(
-            Cut cut, Floors committed, PositionRanges ranges, @Nullable Column time, List<ColumnFilter> filters) {
-        if (time == null) {
-            return;
-        }
-        LongUnaryOperator unit = micros -> RowFilter.floorOf(time.type(), micros);
-        long kept = committed.inUnit(unit).highestBeyond(cut.floors().inUnit(unit), ranges);
-        if (kept != Floors.NO_TIME
-                && filters.stream().noneMatch(filter -> filter.fieldId() == time.fieldId() && startsAt(filter, kept))) {
-            throw new TidewaterException(
-                    ErrorCode.CUT_EXPIRED,
-                    "Retention has removed rows of this cut from before %s"
-                            .formatted(Instant.EPOCH.plus(
-                                    kept,
-                                    time.type().kind() == ColumnType.Kind.DATE ? ChronoUnit.DAYS : ChronoUnit.MICROS)));
-        }
-    }
-
-    private static boolean startsAt(ColumnFilter filter, long least) {
-        return (filter.lower() instanceof Long lower && lower >= least)
-                || (!filter.anyOf().isEmpty()
-                        && filter.anyOf().stream().allMatch(value -> value instanceof Long time && time >= least));
-    }
+    
 
     /**
      * Gives each range to its leader, and on later attempts to each of its other replicas in turn. A range with no running
@@ -247,7 +225,7 @@ final class ReadPlanner {
         return time != null
                 && filters.stream()
                         .anyMatch(filter -> filter.fieldId() == time.fieldId()
-                                && startsAt(filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
+                                && CutExpiry.startsAt(filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
     }
 
     static boolean isRunning(@Nullable Member member) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.coordinator;
 
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
@@ -180,7 +181,7 @@ final class Scan {
             runWave(hot, List.of(), null);
             return;
         }
-        ReadPlanner.checkRetention(
+        CutExpiry.check(
                 request.cut(),
                 version.floors(),
                 split.cold(),

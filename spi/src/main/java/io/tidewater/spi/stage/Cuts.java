@@ -1,5 +1,6 @@
 package io.tidewater.spi.stage;
 
+import io.tidewater.core.Floors;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.Token;
@@ -25,6 +26,11 @@ public interface Cuts {
     /** A stage's watermark, as soon as it has passed the positions in any partition, or else as it stands when the wait ends. */
     CompletableFuture<Cut> watermarkBeyond(
             long tableId, String stage, long @Nullable [] positions, Deadline wait, Deadline deadline);
+
+    /** The retention floors that a new cut would have. */
+    default CompletableFuture<Floors> floors(long tableId, Deadline deadline) {
+        return choose(tableId, List.of(), List.of(), true, deadline).thenApply(chosen -> chosen.cut().floors());
+    }
 
     CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);
 }

@@ -1,5 +1,9 @@
 package io.tidewater.sql.run;
 
+import io.tidewater.spi.table.TableDefinition;
+import io.tidewater.scan.CutExpiry;
+import io.tidewater.core.PositionRanges;
+import io.tidewater.core.Cut;
 import io.tidewater.core.batch.ColumnBatch;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
@@ -158,7 +162,10 @@ final class Inputs {
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
     Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
-        return () -> {
+if (!query.request().at().isEmpty()) {
+requireUnexpired(read, pruned);
+}
+return () -> {
             long startNanos = System.nanoTime();
             MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned), startNanos);
             if (opened.put(read.input(), stream) == null) {
@@ -166,6 +173,32 @@ final class Inputs {
             }
             return stream;
         };
+    }
+
+    /**
+     * Pieces, caches and the hot tier can keep removed rows for long. They would give them to a cut that has lost its floors, as
+     * in a client of 0.2.0, so a cut expires in the same way whichever tier would serve it.
+     */
+    private void requireUnexpired(Read read, Pruning.Result pruned) {
+        switch (read) {
+            case Read.Scan scan -> requireUnexpired(scan.table(), pruned.filters());
+            case Read.Search search -> requireUnexpired(search.table(), pruned.filters());
+            case Read.View view -> {
+                TableDefinition table = view.view().table();
+                requireUnexpired(table, requests.view(view, pruned, snapshot.cut(table.id()), null).rowFilters());
+            }
+            case Read.Internal _ -> {}
+        }
+    }
+
+    private void requireUnexpired(TableDefinition table, List<ColumnFilter> filters) {
+        Cut cut = snapshot.cut(table.id());
+        CutExpiry.check(
+                cut,
+                query.await(readers.cuts().get().floors(table.id(), query.deadline())),
+                Objects.requireNonNullElseGet(snapshot.only(table.id()), () -> PositionRanges.upTo(cut.positions())),
+                table.timeColumn().orElse(null),
+                filters);
     }
 
     private void close(Read read, MeteredStream stream) {
