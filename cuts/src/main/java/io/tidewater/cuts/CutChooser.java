@@ -228,7 +228,7 @@ final class CutChooser {
     }
 
     /** The marks that a catalog version's boundary does not show to have survived. */
-static List<Token.Mark> unproved(List<Token.Mark> marks, long @Nullable [] boundary) {
+    static List<Token.Mark> unproved(List<Token.Mark> marks, long @Nullable [] boundary) {
         return marks.stream()
                 .filter(mark -> boundary == null || !proves(boundary, mark))
                 .toList();

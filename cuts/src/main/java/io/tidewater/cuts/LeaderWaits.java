@@ -1,6 +1,5 @@
 package io.tidewater.cuts;
 
-import java.util.stream.Collectors;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Level;
@@ -27,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Waits on the partitions that this node leads. They are woken by the stages' own news, never by polling. */
@@ -95,10 +95,14 @@ final class LeaderWaits {
     }
 
     /** The same for the partitions that it serves now, so that one without a quorum does not fail the others. It gives the rest. */
-    CompletableFuture<List<Token.Mark>> awaitServed(long tableId, List<Token.Mark> marks, Stage stage, Deadline deadline) {
-        long[] proved = marks.size() < 2 ? new long[0] : sources.logs().provePositions(tableId).getNow(new long[0]);
+    CompletableFuture<List<Token.Mark>> awaitServed(
+            long tableId, List<Token.Mark> marks, Stage stage, Deadline deadline) {
+        long[] proved = marks.size() < 2
+                ? new long[0]
+                : sources.logs().provePositions(tableId).getNow(new long[0]);
         Map<Boolean, List<Token.Mark>> byServed = marks.stream()
-                .collect(Collectors.partitioningBy(mark -> mark.partition() < proved.length && proved[mark.partition()] >= 0));
+                .collect(Collectors.partitioningBy(
+                        mark -> mark.partition() < proved.length && proved[mark.partition()] >= 0));
         List<Token.Mark> served = byServed.getOrDefault(true, List.of());
         return served.isEmpty()
                 ? await(tableId, marks, stage, deadline).thenApply(_ -> List.of())

@@ -83,7 +83,7 @@ final class StageProtocol {
             });
 
     /** Completes when a stage has passed the marks, but for those that it gives back. */
-static final GroupMethod<Await, List<Token.Mark>, List<Token.Mark>> AWAIT =
+    static final GroupMethod<Await, List<Token.Mark>, List<Token.Mark>> AWAIT =
             new GroupMethod<>(700, "wait", Method.Lane.CONTROL, Codec.of(Await.class), MARKS, MARKS, false);
 
     /** Gives the replicated positions of the table with this ID. Every query asks it of every leader. */

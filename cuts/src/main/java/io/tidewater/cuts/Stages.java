@@ -1,10 +1,9 @@
 package io.tidewater.cuts;
 
-import java.util.Set;
-import io.tidewater.core.Floors;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.ErrorCode;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.Token;
@@ -23,6 +22,7 @@ import io.tidewater.spi.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -79,8 +79,8 @@ public final class Stages implements Cuts {
                         waits::waiting);
         fanout.serve(
                 StageProtocol.AWAIT,
-                (wait, marks, _) ->
-                        waits.awaitServed(wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
+                (wait, marks, _) -> waits.awaitServed(
+                        wait.tableId(), marks, wait.stage(), Deadline.afterMillis(wait.timeoutMillis())));
         fanout.serve(
                 StageProtocol.CUT,
                 (tableId, after, _) -> waits.await(

@@ -1,11 +1,11 @@
 package io.tidewater.cuts;
 
-import java.util.Set;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Watermarks;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How far some tokens have got in one table, by stage. */
@@ -18,16 +18,18 @@ public record TokenProgress(String table, Map<String, OfStage> stages) {
 
     /**
      * @param unchecked the partitions whose marks have not been checked against their epochs' ends, so that no figure passes them
- * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
+     * @param committed the boundary of any committed version. It may be too old for a watermark, but what it holds is durable
      */
-    static TokenProgress of(TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks, Set<Integer> unchecked) {
+    static TokenProgress of(
+            TableProgress progress, long @Nullable [] committed, List<Token.Mark> marks, Set<Integer> unchecked) {
         Map<String, OfStage> stages = new LinkedHashMap<>();
         for (TableProgress.OfStage stage : progress.stages()) {
             long[] positions = stage.positions();
             boolean upToDurable = stage.stage().isInLog() || stage.stage().equals(Stage.DURABLE);
             long[] passed = committed != null && upToDurable ? committed : positions;
             List<Integer> waiting = marks.stream()
-                    .filter(mark -> unchecked.contains(mark.partition()) || Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
+                    .filter(mark -> unchecked.contains(mark.partition())
+                            || Math.max(positions[mark.partition()], passed[mark.partition()]) < mark.position())
                     .map(Token.Mark::partition)
                     .distinct()
                     .sorted()

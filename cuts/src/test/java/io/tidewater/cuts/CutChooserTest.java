@@ -43,7 +43,7 @@ class CutChooserTest {
     private final ClusterState state = new ClusterState(1, 1, Map.of(), Map.of(1L, table));
 
     private final TableMemory memory = new TableMemory(2);
-private int catalogSchema = 1;
+    private int catalogSchema = 1;
 
     /** Closing it would wait out an alarm that is cancelled only just after the answer. */
     @AutoClose("shutdownNow")
@@ -98,10 +98,12 @@ private int catalogSchema = 1;
             answerCuts(stale, new StageProtocol.Replicated(1, new int[] {0}, new long[] {5}));
             List<Schema> schemas = List.of(new Schema(1, List.of(), 0), new Schema(2, List.of(), 0));
             TableDefinition altered = new TableDefinition(1, "t", 2, 2, schemas, 0, 0, 0, List.of(), List.of());
-            ClusterState fresh = new ClusterState(2, 1, Map.of(), Map.of(1L, new TablePlacement(altered, table.assignments(), "current", 1)));
+            ClusterState fresh = new ClusterState(
+                    2, 1, Map.of(), Map.of(1L, new TablePlacement(altered, table.assignments(), "current", 1)));
             catalogSchema = 2;
 
-            assertThat(staleOk(stale, CompletableFuture.completedFuture(fresh)).schemaVersion()).isEqualTo(2);
+            assertThat(staleOk(stale, CompletableFuture.completedFuture(fresh)).schemaVersion())
+                    .isEqualTo(2);
             assertThat(staleOk(stale, CompletableFuture.completedFuture(state)).schemaVersion())
                     .as("the controller has not published it, so no row has it")
                     .isEqualTo(1);
@@ -109,7 +111,10 @@ private int catalogSchema = 1;
     }
 
     private Cut staleOk(LoopbackNode node, CompletableFuture<ClusterState> refreshed) {
-        return chooserOn(node, refreshed).latest(table, memory, List.of(), true, Deadline.afterMillis(60_000)).join().cut();
+        return chooserOn(node, refreshed)
+                .latest(table, memory, List.of(), true, Deadline.afterMillis(60_000))
+                .join()
+                .cut();
     }
 
     @Test
@@ -175,7 +180,8 @@ private int catalogSchema = 1;
         Cluster cluster = answering(Cluster.class, Map.of("state", state, "refresh", refreshed));
         TableVersion empty = answering(
                 TableVersion.class,
-                Map.of("boundary", new long[2], "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5})));
+                Map.of("boundary", new long[2], "schemaVersion", catalogSchema, "floors", Floors.of(1, new long[] {5, 5
+                })));
         Catalog catalog = answering(Catalog.class, Map.of("pin", CompletableFuture.completedFuture(empty)));
         return new CutChooser(
                 node.context().peers().fanout(),

@@ -18,10 +18,12 @@ class TokenProgressTest {
         TableDefinition table =
                 new TableDefinition(1, "t", 1, 2, List.of(new Schema(1, List.of(), 0)), 0, 0, 0, List.of(), List.of());
         var durable = new TableProgress.OfStage(Stage.DURABLE, new long[] {9, 9}, new int[2], new String[2]);
-        var progress = new TableProgress(new TablePlacement(table, List.of(), "n1", 1), List.of(durable), 1, Floors.NONE, Map.of());
+        var progress = new TableProgress(
+                new TablePlacement(table, List.of(), "n1", 1), List.of(durable), 1, Floors.NONE, Map.of());
         List<Token.Mark> marks = List.of(new Token.Mark(1, 0, 5), new Token.Mark(1, 1, 5));
 
-        assertThat(TokenProgress.of(progress, new long[] {9, 9}, marks, Set.of(1)).stages())
+        assertThat(TokenProgress.of(progress, new long[] {9, 9}, marks, Set.of(1))
+                        .stages())
                 .containsEntry("durable", new TokenProgress.OfStage(List.of(1), List.of(1)));
     }
 }

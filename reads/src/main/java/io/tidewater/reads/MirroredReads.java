@@ -7,11 +7,11 @@ import io.tidewater.core.protocol.QueryRequest;
 import io.tidewater.reads.mirror.Found;
 import io.tidewater.reads.mirror.MirrorService;
 import io.tidewater.reads.mirror.Sources;
-import io.tidewater.reads.rows.KeyRows;
 import io.tidewater.reads.statement.Shape;
 import io.tidewater.reads.statement.Shapes;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.spi.cluster.Cluster;
+import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.Metrics;
 import io.tidewater.spi.sql.Access;
 import io.tidewater.spi.sql.ShortReads;
@@ -30,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class MirroredReads implements ShortReads, AutoCloseable {
     private static final int MAX_SQL_CHARS = 16 << 10;
 
-    /** More rows than this are finished on another thread, since all mirrors share one. */
-    private static final int INLINE_BYTES = 32 << 10;
-
-    private static final int MAX_FINISHING = 1_024;
-
     private static final CompletableFuture<Optional<QueryPage>> DECLINED =
             CompletableFuture.completedFuture(Optional.empty());
 
@@ -42,7 +37,10 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
     private final Coordinator coordinator;
     private final Threads planners = Threads.platform("short-plan", 1);
     private final Threads finishers;
-    private final Semaphore finishing = new Semaphore(MAX_FINISHING);
+
+    /** The bytes of rows that may wait for those threads, or be on them. More than a few go there, since all mirrors share one. */
+    private final Semaphore finishing;
+
     private final Engine engine;
     private final Shapes shapes;
     private final MirrorService mirrors;
@@ -54,6 +52,8 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
         this.cluster = sources.cluster();
         this.coordinator = coordinator;
         this.finishers = Threads.platform("short-finish", sources.node().cores());
+        this.finishing =
+                new Semaphore(Math.clamp(sources.node().bytesFor(MemoryShare.MIRRORS) / 4, 1, Integer.MAX_VALUE));
         this.shapes = new Shapes(cluster, coordinator::planPlainly, planners);
         this.mirrors = new MirrorService(sources);
         Metrics metrics = sources.node().metrics();
@@ -131,16 +131,16 @@ public final class MirroredReads implements ShortReads, AutoCloseable {
                 decline();
                 return;
             }
-            int bytes = 0;
-            for (KeyRows rows : found.rows()) {
-                bytes += rows.sizeBytes();
-            }
-            if (bytes <= INLINE_BYTES && !bound.needsEngine()) {
+            int bytes = Math.max(Found.FEW_BYTES, found.sizeBytes());
+            if (bytes == Found.FEW_BYTES && !bound.needsEngine()) {
                 finish(found);
-            } else if (finishing.tryAcquire()) {
+            } else if (finishing.tryAcquire(bytes)) {
                 finishers.execute(() -> {
-                    finishing.release();
-                    finish(found);
+                    try {
+                        finish(found);
+                    } finally {
+                        finishing.release(bytes);
+                    }
                 });
             } else {
                 decline();

@@ -4,38 +4,20 @@ import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
 import io.tidewater.core.ErrorCode;
 import io.tidewater.core.Floors;
-import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
-import io.tidewater.core.Rendezvous;
 import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
 import io.tidewater.core.schema.ColumnType;
-import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.task.Job;
-import io.tidewater.scan.task.ScanProtocol.StoredFile;
-import io.tidewater.scan.task.ScanProtocol.Task;
-import io.tidewater.spi.cluster.Assignment;
-import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
-import io.tidewater.spi.lake.DataFile;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whether retention has overtaken a cut. */
 public final class CutExpiry {
-private CutExpiry() {}
+    private CutExpiry() {}
 
     /** Fails if the {@code committed} floors remove a row of these ranges that the cut keeps and the filters may pass. */
     public static void check(
@@ -57,10 +39,9 @@ private CutExpiry() {}
     }
 
     /** Whether the filter passes no value below this one. */
-public static boolean startsAt(ColumnFilter filter, long least) {
+    public static boolean startsAt(ColumnFilter filter, long least) {
         return (filter.lower() instanceof Long lower && lower >= least)
                 || (!filter.anyOf().isEmpty()
                         && filter.anyOf().stream().allMatch(value -> value instanceof Long time && time >= least));
     }
-
 }

@@ -22,14 +22,23 @@ class RetentionCutsTest {
     @Test
     void aCutWithoutItsFloorsExpiresInEveryTier(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, Map.of())) {
-            cluster.sql(0, "CREATE TABLE t (ts TIMESTAMP, note TEXT) WITH (partitions = 1, time = 'ts', retention = '60 days')");
-            cluster.sql(0, "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', ts) AS day, count(*) AS n FROM t GROUP BY 1");
+            cluster.sql(
+                    0,
+                    "CREATE TABLE t (ts TIMESTAMP, note TEXT) WITH (partitions = 1, time = 'ts', retention = '60 days')");
+            cluster.sql(
+                    0,
+                    "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', ts) AS day, count(*) AS n FROM t GROUP BY 1");
             cluster.sql(0, "CREATE SEARCH INDEX notes ON t (note)");
             LocalDate today = LocalDate.now(ZoneOffset.UTC);
-            String rows = "{\"ts\": \"%sT00:00:01\", \"note\": \"fuse\"}\n".repeat(2).formatted(today, today.minusDays(40));
-            String written = cluster.write(0, "t", "level=durable", rows).ok().get("token").asText();
+            String rows =
+                    "{\"ts\": \"%sT00:00:01\", \"note\": \"fuse\"}\n".repeat(2).formatted(today, today.minusDays(40));
+            String written = cluster.write(0, "t", "level=durable", rows)
+                    .ok()
+                    .get("token")
+                    .asText();
             for (String stage : List.of("view:daily", "index:notes")) {
-                cluster.post(0, "/v1/wait", Map.of("tokens", written, "stage", stage)).ok();
+                cluster.post(0, "/v1/wait", Map.of("tokens", written, "stage", stage))
+                        .ok();
             }
 
             cluster.sql(0, "ALTER TABLE t SET (retention = '30 days')");
@@ -37,14 +46,19 @@ class RetentionCutsTest {
                     .text()
                     .contains("[[1]]"));
             String cut = cluster.sql(1, "SELECT count(*) FROM t").get("cut").asText();
-            String stripped = Token.of(List.of(Token.parse(cut).cuts().getFirst().withFloors(Floors.NONE))).toString();
+            String stripped = Token.of(
+                            List.of(Token.parse(cut).cuts().getFirst().withFloors(Floors.NONE)))
+                    .toString();
 
             for (String count : COUNTS) {
                 String ofAll = count.formatted(today.minusDays(100));
                 assertThat(at(cluster, ofAll, cut).ok().get("rows")).hasToString("[[1]]");
                 for (String token : List.of(stripped, written)) {
                     at(cluster, ofAll, token).error(410, "CUT_EXPIRED");
-                    assertThat(at(cluster, count.formatted(today.minusDays(5)), token).ok().get("rows")).hasToString("[[1]]");
+                    assertThat(at(cluster, count.formatted(today.minusDays(5)), token)
+                                    .ok()
+                                    .get("rows"))
+                            .hasToString("[[1]]");
                 }
             }
         }

@@ -14,6 +14,10 @@ public final class FileRead {
     /** Pages are decoded this many at a time, which keeps the arrays small. */
     private static final int MAX_RUN_PAGES = 8;
 
+    /** Or fewer, if they would be larger than this. */
+    private static final long MAX_RUN_BYTES = 4 << 20;
+
+    private final long rowBytes;
     private final FileSource file;
     private final List<PageRun> runs;
     private final RowFilter filter;
@@ -29,6 +33,7 @@ public final class FileRead {
         this.file = file;
         this.filter = filter;
         this.only = only;
+        this.rowBytes = footer.rowBytes();
         List<Footer.Group> groups = new ArrayList<>();
         List<Piece> indexes = new ArrayList<>();
         for (Footer.Group group : footer.groups) {
@@ -62,13 +67,20 @@ public final class FileRead {
         return rows;
     }
 
+    /** See {@link Footer#rowBytes}. */
+    public long rowBytes() {
+        return rowBytes;
+    }
+
     /** Gives the pages to the filter. {@code check} runs now and then, and throws to stop. */
     public void run(Runnable check) throws IOException {
         try (PageDecoder decoder = PageDecoder.take()) {
             for (PageRun whole : runs) {
-                for (int from = whole.from(); from < whole.to(); from += MAX_RUN_PAGES) {
+                long pageBytes = whole.group().uncompressedBytes / whole.pages().count();
+                int pages = Math.clamp(MAX_RUN_BYTES / Math.max(1, pageBytes), 1, MAX_RUN_PAGES);
+                for (int from = whole.from(); from < whole.to(); from += pages) {
                     check.run();
-                    PageRun run = whole.withPages(from, Math.min(whole.to(), from + MAX_RUN_PAGES));
+                    PageRun run = whole.withPages(from, Math.min(whole.to(), from + pages));
                     read(run, decoder);
                 }
             }

@@ -155,6 +155,14 @@ public final class Footer {
         return rowsIn(groups);
     }
 
+    /** The mean size of a row before compression, in the row group where it is greatest. */
+    public long rowBytes() {
+        return groups.stream()
+                .mapToLong(group -> group.uncompressedBytes / Math.max(1, group.rows))
+                .max()
+                .orElse(0);
+    }
+
     private static long rowsIn(List<Group> groups) {
         return groups.stream().mapToLong(group -> group.rows).sum();
     }

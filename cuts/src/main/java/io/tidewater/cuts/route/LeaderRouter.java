@@ -157,7 +157,7 @@ public final class LeaderRouter {
         private long pauseMillis;
         private @Nullable Future<?> retry;
 
-private long retriedAtMillis = Deadline.nowMillis();
+        private long retriedAtMillis = Deadline.nowMillis();
         private long refusedSinceMillis = retriedAtMillis;
         private boolean awaitsNews;
 

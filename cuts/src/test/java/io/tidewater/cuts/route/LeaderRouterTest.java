@@ -58,8 +58,12 @@ class LeaderRouterTest {
                     return STATE;
                 });
         return new LeaderRouter(cluster, timer)
-                .ask(1, List.of(0), Integer::intValue, Deadline.afterMillis(3_600_000), (_, asked) ->
-                        CompletableFuture.completedFuture(hasAsked.get() ? List.of() : asked))
+                .ask(
+                        1,
+                        List.of(0),
+                        Integer::intValue,
+                        Deadline.afterMillis(3_600_000),
+                        (_, asked) -> CompletableFuture.completedFuture(hasAsked.get() ? List.of() : asked))
                 .join();
     }
 }

@@ -11,6 +11,17 @@ import org.jspecify.annotations.Nullable;
  * @param since it has all their rows from this time on
  */
 public record Found(Token cut, long since, List<KeyRows> rows) {
+    /** Reads that find more than this are counted by their bytes. */
+    public static final int FEW_BYTES = 32 << 10;
+
+    public int sizeBytes() {
+        int bytes = 0;
+        for (KeyRows ofKey : rows) {
+            bytes += ofKey.sizeBytes();
+        }
+        return bytes;
+    }
+
     /** Hears the rows, or null if the general path must read them. It runs on the mirrors' thread, and must be quick. */
     public interface Listener {
         void accept(@Nullable Found found);

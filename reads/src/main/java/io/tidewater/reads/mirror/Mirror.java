@@ -30,6 +30,9 @@ final class Mirror implements Holding {
     private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
     private static final int MAX_FOUND_BYTES = 8 << 20;
 
+    /** Each answer to another node is a copy, so a round gives no more than this to the reads that find many rows. */
+    private static final int MAX_ROUND_BYTES = 2 * MAX_FOUND_BYTES;
+
     /** From this many a second on, its rounds follow one another. */
     private static final int BUSY_READS_PER_SECOND = 50;
 
@@ -249,8 +252,12 @@ final class Mirror implements Holding {
             wantRound();
         }
         Token at = answered.isEmpty() ? null : cutNow();
+        long givenBytes = 0;
         for (WaitingReads.Read read : answered) {
-            read.listener().accept(at == null || rows == null ? null : find(rows, read.wanted(), at));
+            Found found = at == null || rows == null ? null : find(rows, read.wanted(), at);
+            int bytes = found == null || found.sizeBytes() <= Found.FEW_BYTES ? 0 : found.sizeBytes();
+            givenBytes += bytes;
+            read.listener().accept(bytes > 0 && givenBytes > MAX_ROUND_BYTES ? null : found);
         }
     }
 

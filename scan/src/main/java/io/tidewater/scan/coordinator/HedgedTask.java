@@ -95,7 +95,7 @@ final class HedgedTask {
         try (Holdback rows = new Holdback(tools.holdbackBytes(), result::newSpool, this::passOnOriginal)) {
             End end = read(original, rows);
             requireOriginalWins();
-            rows.release();
+            result.release(rows);
             return end;
         } catch (RuntimeException | Error e) {
             Finished win = decide();
@@ -104,7 +104,7 @@ final class HedgedTask {
             }
             try (Holdback rows = win.rows()) {
                 delivered = true;
-                rows.release();
+                result.release(rows);
                 return win.end();
             }
         } finally {

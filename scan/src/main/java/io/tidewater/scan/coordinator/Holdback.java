@@ -28,6 +28,7 @@ final class Holdback implements AutoCloseable {
     private long heldBytes;
     private Engine.@Nullable Spool spool;
     private long spooledBytes;
+    private long largestSpooledBytes;
     private boolean released;
     private boolean passedOn;
 
@@ -63,6 +64,11 @@ final class Holdback implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** 0 if no batch waits in the spill folder. */
+    synchronized long largestSpooledBytes() {
+        return spool == null ? 0 : largestSpooledBytes;
     }
 
     /** Whether any row has left, after which the work cannot be done again. */
@@ -103,6 +109,7 @@ final class Holdback implements AutoCloseable {
             if (spool == null) {
                 spool = spools.get();
             }
+            largestSpooledBytes = Math.max(largestSpooledBytes, batch.sizeBytes());
             return spool.add(batch);
         } catch (TidewaterException e) {
             // A full disk costs only the chance to run the work again.

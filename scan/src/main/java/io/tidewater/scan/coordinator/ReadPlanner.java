@@ -1,16 +1,12 @@
 package io.tidewater.scan.coordinator;
 
-import io.tidewater.scan.CutExpiry;
 import io.tidewater.columns.filter.RowFilter;
 import io.tidewater.core.Cut;
-import io.tidewater.core.ErrorCode;
-import io.tidewater.core.Floors;
 import io.tidewater.core.Position;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Rendezvous;
-import io.tidewater.core.TidewaterException;
 import io.tidewater.core.schema.Column;
-import io.tidewater.core.schema.ColumnType;
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.StoredFile;
@@ -19,8 +15,6 @@ import io.tidewater.spi.cluster.Assignment;
 import io.tidewater.spi.cluster.Member;
 import io.tidewater.spi.lake.ColumnFilter;
 import io.tidewater.spi.lake.DataFile;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,8 +86,6 @@ final class ReadPlanner {
         PositionRanges cold = unread.minus(hot);
         return new Split(cold, hot, cold.equals(durable) ? null : cold);
     }
-
-    
 
     /**
      * Gives each range to its leader, and on later attempts to each of its other replicas in turn. A range with no running
@@ -225,7 +216,8 @@ final class ReadPlanner {
         return time != null
                 && filters.stream()
                         .anyMatch(filter -> filter.fieldId() == time.fieldId()
-                                && CutExpiry.startsAt(filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
+                                && CutExpiry.startsAt(
+                                        filter, RowFilter.floorOf(time.type(), nowMicros - RECENT_MICROS)));
     }
 
     static boolean isRunning(@Nullable Member member) {

@@ -1,9 +1,9 @@
 package io.tidewater.scan.coordinator;
 
-import io.tidewater.scan.CutExpiry;
 import io.tidewater.core.Deadline;
 import io.tidewater.core.PositionRanges;
 import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol.Task;

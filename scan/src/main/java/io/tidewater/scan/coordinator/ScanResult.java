@@ -16,6 +16,7 @@ import io.tidewater.scan.engine.QueryErrors;
 import io.tidewater.scan.engine.Results;
 import io.tidewater.scan.task.Job;
 import io.tidewater.scan.task.ScanProtocol;
+import io.tidewater.spi.node.MemoryPool;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,12 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the pages of a scan's tasks come together for its reader. */
 final class ScanResult implements Scans.Result {
-    private static final long BUFFER_BYTES = 4 << 20;
 
     private final Engine engine;
     private final Job job;
     private final Deadline deadline;
     private final BatchQueue batches;
+    private final Delivery delivery;
+    private final Object releasing = new Object();
     private final Set<RemoteTask> tasks = ConcurrentHashMap.newKeySet();
     /** Empty if the scan has ended without running a fragment. */
     private final CompletableFuture<List<ResultColumn>> columns = new CompletableFuture<>();
@@ -42,11 +44,12 @@ final class ScanResult implements Scans.Result {
     private final CompletableFuture<Void> fetching = new CompletableFuture<>();
     private volatile boolean failed;
 
-    ScanResult(Engine engine, Job job, Deadline deadline) {
+    ScanResult(Engine engine, Job job, MemoryPool deliveries, Deadline deadline) {
         this.engine = engine;
         this.job = job;
         this.deadline = deadline;
-        this.batches = new BatchQueue(BUFFER_BYTES, deadline);
+        this.batches = new BatchQueue(Delivery.QUEUE_BYTES, deadline);
+        this.delivery = new Delivery(deliveries, deadline);
         if (job.sql() == null) {
             columns.complete(Results.columnsOf(job.columns()));
         }
@@ -54,6 +57,7 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public List<ResultColumn> columns() {
+        delivery.open();
         if (deadline.await(columns).isEmpty()) {
             Input none = new Input.Batches(Results.columnsOf(job.columns()), List.of());
             try (BatchStream empty =
@@ -66,8 +70,13 @@ final class ScanResult implements Scans.Result {
 
     @Override
     public @Nullable ColumnBatch next() {
+        delivery.open();
         try {
-            return batches.take();
+            ColumnBatch batch = batches.take();
+            if (batch == null) {
+                delivery.close();
+            }
+            return batch;
         } catch (TidewaterException e) {
             fail(e);
             throw e;
@@ -124,7 +133,19 @@ final class ScanResult implements Scans.Result {
 
     /** Gives rows to the reader. It blocks while the reader is behind. */
     void put(ColumnBatch batch) {
+        delivery.admit(batch.sizeBytes());
         batches.put(batch);
+    }
+
+    /** Passes on a task's rows. Those in the spill folder are read back for one task at a time, and only once there is room. */
+    void release(Holdback rows) {
+        synchronized (releasing) {
+            long largestBytes = rows.largestSpooledBytes();
+            if (largestBytes > 0) {
+                delivery.awaitRoom(largestBytes);
+            }
+            rows.release();
+        }
     }
 
     void countTask(ScanProtocol.End end) {
@@ -162,6 +183,7 @@ final class ScanResult implements Scans.Result {
     void fail(TidewaterException failure) {
         failed = true;
         batches.fail(failure);
+        delivery.close();
         columns.completeExceptionally(failure);
         tasks.forEach(RemoteTask::cancel);
     }

@@ -9,6 +9,7 @@ import io.tidewater.scan.worker.Worker;
 import io.tidewater.spi.cluster.Cluster;
 import io.tidewater.spi.cluster.ClusterState;
 import io.tidewater.spi.lake.Catalog;
+import io.tidewater.spi.node.MemoryPool;
 import io.tidewater.spi.node.MemoryShare;
 import io.tidewater.spi.node.NodeContext;
 import io.tidewater.spi.objects.FileCache;
@@ -25,6 +26,10 @@ public final class ScanService implements Scans, AutoCloseable {
     private final Engine engine;
     private final Scan.Tools tools;
     private final Worker worker;
+
+    /** Apart from the tasks' memory, since a scan that has its room may be waiting for a task. */
+    private final MemoryPool deliveries;
+
     private final ScheduledThreadPoolExecutor timer = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("scan-timer-", 0).daemon().factory());
 
@@ -39,9 +44,12 @@ public final class ScanService implements Scans, AutoCloseable {
                 cache,
                 ConcurrentHashMap.newKeySet(),
                 timer,
-                new AtomicLong(node.bytesFor(MemoryShare.HELD_BACK_ROWS)),
+                new AtomicLong(node.bytesFor(MemoryShare.HELD_BACK_ROWS) / 2),
                 new Semaphore(MAX_HEDGES));
         this.worker = worker;
+        // Requests may take two thirds of a pool, which makes the other halves of both shares.
+        this.deliveries =
+                new MemoryPool((node.bytesFor(MemoryShare.HELD_BACK_ROWS) + node.bytesFor(MemoryShare.SPOOLS)) * 3 / 4);
         cluster.subscribe(this::abandonSilentNodes);
     }
 
@@ -50,7 +58,7 @@ public final class ScanService implements Scans, AutoCloseable {
         TableDefinition table =
                 tools.cluster().state().table(request.cut().tableId()).definition();
         Job job = Job.of(table, request);
-        ScanResult result = new ScanResult(engine, job, deadline);
+        ScanResult result = new ScanResult(engine, job, deliveries, deadline);
         Thread.startVirtualThread(new Scan(tools, table, request, job, result)::run);
         return result;
     }

@@ -53,7 +53,7 @@ public final class DuckEngine implements Engine, AutoCloseable {
         long spillBytes = node.settings().get(SPILL_BYTES);
         spoolBudget = new FileSpool.Budget(
                 emptyFolder(directory.resolve("spools")),
-                new AtomicLong(node.bytesFor(MemoryShare.SPOOLS)),
+                new AtomicLong(node.bytesFor(MemoryShare.SPOOLS) / 2),
                 new AtomicLong(spillBytes / 2));
         timer.setRemoveOnCancelPolicy(true);
         threads = new ThreadPoolExecutor(

@@ -23,6 +23,7 @@ import io.tidewater.scan.task.Tiling;
 import io.tidewater.spi.log.HotBatch;
 import io.tidewater.spi.log.HotRows;
 import io.tidewater.spi.log.HotTier;
+import io.tidewater.spi.log.Steps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +49,12 @@ final class TaskRun {
     static final long PIN_STEP_BYTES = 64 << 20;
 
     /** Rows picked in Java go to the fragment in sets of this size. */
-    private static final long MAX_PICKED_BYTES = 8 << 20;
+    private static final long MAX_PICKED_BYTES = 4 << 20;
+
+    /** A task that reads no more than this, and only from the log, does not wait for {@link TaskMemory}. */
+    private static final long FEW_ROWS = 1_024;
+
+    private static final long FEW_BYTES = 64 << 10;
 
     /**
      * What a node's tasks work with.
@@ -66,12 +72,14 @@ final class TaskRun {
             long maxRollupRows,
             Semaphore pinning,
             Semaphore fetching,
+            TaskMemory.Pools memory,
             LongAdder rowsRead) {}
 
     private final Tools tools;
     private final Task task;
     private final Job job;
     private final Exchange exchange;
+    private final TaskMemory memory;
     private final RowFilter filter;
     private final boolean picksRows;
     /** Null unless the task is a rollup that reads more than a few keys. */
@@ -90,13 +98,14 @@ final class TaskRun {
         this.task = task;
         this.job = task.job();
         this.exchange = exchange;
+        this.memory = new TaskMemory(tools.memory(), exchange.deadline());
         RowFilter rollup = job.rollup(exchange::add);
         Removal removal = job.removal();
         this.picksRows = job.picksRows()
                 || rollup != null
                 || (removal != null && removal.floors().mayRemove(task.hot()));
-        RowFilter direct = rollup != null ? rollup : job.top(exchange::add);
-        this.filter = direct != null ? direct : job.filter(job.sql() == null ? exchange::add : this::pick);
+        RowFilter direct = rollup != null ? rollup : job.top(this::send);
+        this.filter = direct != null ? direct : job.filter(job.sql() == null ? this::send : this::pick);
         this.kept = rollup == null || job.key() != null
                 ? null
                 : tools.rollups().useFor(job, Objects.requireNonNull(job.rollup()), exchange::add);
@@ -123,6 +132,12 @@ final class TaskRun {
     }
 
     void run() {
+        try (memory) {
+            readAll();
+        }
+    }
+
+    private void readAll() {
         long startNanos = System.nanoTime();
         Tier copied = Tier.NONE;
         PositionRanges inLog = task.hot();
@@ -222,6 +237,9 @@ final class TaskRun {
         if (wanted.isEmpty()) {
             return wanted;
         }
+        if (!areFew(wanted)) {
+            awaitMemory(0);
+        }
         exchange.bePatientFor(MAX_PINNED_WAIT_MILLIS);
         PositionRanges unread = wanted;
         for (boolean found = true; found && !unread.isEmpty(); ) {
@@ -242,7 +260,35 @@ final class TaskRun {
         return unread;
     }
 
+    /** Of a range that spans epochs, nobody can tell. */
+    private static boolean areFew(PositionRanges ranges) {
+        long rows = 0;
+        for (int range = 0; range < ranges.size() && rows <= FEW_ROWS; range++) {
+            rows += ranges.through(range) - ranges.after(range);
+        }
+        return rows <= FEW_ROWS;
+    }
+
+    private void awaitMemory(long largestBytes) {
+        memory.await(largestBytes);
+        exchange.check();
+    }
+
+    private void send(ColumnBatch batch) {
+        memory.grow(batch.sizeBytes());
+        exchange.add(batch);
+    }
+
     private void readHot(List<HotBatch> batches) {
+        long largestBytes = 0;
+        int steps = 0;
+        for (Steps.Step step : Steps.cut(batches, job.columns(), 0, FEW_BYTES)) {
+            largestBytes = Math.max(largestBytes, step.sizeBytes());
+            steps++;
+        }
+        if (steps > 1 || largestBytes > FEW_BYTES) {
+            awaitMemory(largestBytes);
+        }
         for (HotBatch batch : batches) {
             hotRows += batch.rowCount();
             hotBytes += batch.batch().sizeBytes();
@@ -305,6 +351,8 @@ final class TaskRun {
                         List.of(file.path()), only, new Input.RowSpan(footer.firstRow(), footer.rowCount())));
             }
         }
+        awaitMemory(
+                all.stream().mapToLong(file -> file.footer().rowBytes()).max().orElse(0));
         runFragment(new Input.TableRows(job.columns(), List.of(), inputs));
         return OptionalLong.of(
                 all.stream().mapToLong(file -> file.footer().rowCount()).sum());
@@ -321,6 +369,9 @@ final class TaskRun {
                 return scanned.getAsLong();
             }
         }
+        if (rows > 0) {
+            awaitMemory(reads.stream().mapToLong(FileRead::rowBytes).max().orElse(0));
+        }
         for (int index = 0; index < reads.size(); index++) {
             try {
                 reads.get(index).run(exchange::check);
@@ -336,6 +387,7 @@ final class TaskRun {
     }
 
     private void pick(ColumnBatch batch) {
+        memory.grow(batch.sizeBytes());
         picked.add(batch);
         pickedBytes += batch.sizeBytes();
         if (pickedBytes >= MAX_PICKED_BYTES) {

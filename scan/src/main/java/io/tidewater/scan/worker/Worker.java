@@ -96,6 +96,7 @@ public final class Worker implements AutoCloseable {
                 maxRollupRows,
                 new Semaphore(Math.max(2, node.cores())),
                 new Semaphore(MAX_FETCHING_TASKS),
+                TaskMemory.Pools.of(node.memory()),
                 node.metrics()
                         .counter("scan_rows_total", "Rows in the batches and pages that scans have read on this node"));
         node.background().repeat("Indexing the keys of hot rows", sweeper, HotKeys.SWEEP_MILLIS, hotKeys::sweep);

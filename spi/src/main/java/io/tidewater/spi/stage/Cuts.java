@@ -1,8 +1,8 @@
 package io.tidewater.spi.stage;
 
-import io.tidewater.core.Floors;
 import io.tidewater.core.Cut;
 import io.tidewater.core.Deadline;
+import io.tidewater.core.Floors;
 import io.tidewater.core.Token;
 import io.tidewater.core.protocol.Laggard;
 import io.tidewater.core.protocol.Watermarks;
@@ -29,7 +29,8 @@ public interface Cuts {
 
     /** The retention floors that a new cut would have. */
     default CompletableFuture<Floors> floors(long tableId, Deadline deadline) {
-        return choose(tableId, List.of(), List.of(), true, deadline).thenApply(chosen -> chosen.cut().floors());
+        return choose(tableId, List.of(), List.of(), true, deadline)
+                .thenApply(chosen -> chosen.cut().floors());
     }
 
     CompletableFuture<Watermarks> watermarks(long tableId, Deadline deadline);

@@ -1,10 +1,9 @@
 package io.tidewater.sql.run;
 
-import io.tidewater.spi.table.TableDefinition;
-import io.tidewater.scan.CutExpiry;
-import io.tidewater.core.PositionRanges;
 import io.tidewater.core.Cut;
+import io.tidewater.core.PositionRanges;
 import io.tidewater.core.batch.ColumnBatch;
+import io.tidewater.scan.CutExpiry;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.ScanStatistics;
 import io.tidewater.scan.Scans;
@@ -13,6 +12,7 @@ import io.tidewater.scan.engine.BatchStream;
 import io.tidewater.scan.engine.Engine;
 import io.tidewater.scan.engine.Input;
 import io.tidewater.spi.lake.ColumnFilter;
+import io.tidewater.spi.table.TableDefinition;
 import io.tidewater.sql.extension.Views;
 import io.tidewater.sql.plan.Arguments;
 import io.tidewater.sql.plan.Conditions;
@@ -162,10 +162,10 @@ final class Inputs {
     /** The filters are worked out now, since DuckDB opens a stream from inside a statement of its own. */
     Supplier<BatchStream> opener(Read read) {
         Pruning.Result pruned = filters(read);
-if (!query.request().at().isEmpty()) {
-requireUnexpired(read, pruned);
-}
-return () -> {
+        if (!query.request().at().isEmpty()) {
+            requireUnexpired(read, pruned);
+        }
+        return () -> {
             long startNanos = System.nanoTime();
             MeteredStream stream = new MeteredStream(read.columns(), open(read, pruned), startNanos);
             if (opened.put(read.input(), stream) == null) {
@@ -185,7 +185,10 @@ return () -> {
             case Read.Search search -> requireUnexpired(search.table(), pruned.filters());
             case Read.View view -> {
                 TableDefinition table = view.view().table();
-                requireUnexpired(table, requests.view(view, pruned, snapshot.cut(table.id()), null).rowFilters());
+                requireUnexpired(
+                        table,
+                        requests.view(view, pruned, snapshot.cut(table.id()), null)
+                                .rowFilters());
             }
             case Read.Internal _ -> {}
         }

@@ -1,0 +1,76 @@
+package io.tidewater.scan.worker;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.node.MemoryPool;
+import org.jspecify.annotations.Nullable;
+
+/** The heap that one task holds. A task waits for it before it reads more than a few rows. The task's thread owns it. */
+final class TaskMemory implements AutoCloseable {
+    /** A step of rows, decoded and packed, with a page and either the groups of a rollup or the rows picked for DuckDB. */
+    private static final long TASK_BYTES = 10 << 20;
+
+    /** That covers a row, or a page of a file, of up to this size. */
+    private static final long USUAL_BYTES = 2 << 20;
+
+    /** A larger one is at once decoded, packed, in a page and in a message. */
+    private static final int COPIES = 4;
+
+    private static final long MAX_WAIT_MILLIS = 30_000;
+
+    /** Tasks that wait would fill the node's pool to the brim, and writes, which do not wait, would be refused. So they have a part of it. */
+    record Pools(MemoryPool node, MemoryPool part) {
+        static Pools of(MemoryPool node) {
+            // Requests may take two thirds of a pool, which makes three quarters of what the node's are sure of.
+            return new Pools(node, new MemoryPool(node.stepBytes() * 9 / 8));
+        }
+    }
+
+    private final Pools pools;
+    private final Deadline deadline;
+    private MemoryPool.@Nullable Reservation ofPart;
+    private MemoryPool.@Nullable Reservation ofNode;
+    private long heldBytes;
+
+    TaskMemory(Pools pools, Deadline deadline) {
+        this.pools = pools;
+        this.deadline = deadline;
+    }
+
+    /** Waits for room to read rows or pages of up to this size, or fails with OVERLOADED. It holds none while it waits. */
+    void await(long largestBytes) {
+        long wanted = bytesFor(largestBytes);
+        if (wanted > heldBytes) {
+            close();
+            Deadline patience = deadline.atMostMillis(MAX_WAIT_MILLIS);
+            ofPart = pools.part().forRequest(wanted, patience);
+            ofNode = pools.node().forRequest(wanted, patience);
+            heldBytes = wanted;
+        }
+    }
+
+    /** Counts a batch that has turned out larger than was expected, or fails with OVERLOADED. */
+    void grow(long largestBytes) {
+        long wanted = bytesFor(largestBytes);
+        if (ofPart != null && ofNode != null && wanted > heldBytes) {
+            ofPart.resize(wanted);
+            ofNode.resize(wanted);
+            heldBytes = wanted;
+        }
+    }
+
+    private static long bytesFor(long largestBytes) {
+        // Rounding up keeps rows of about one size from each asking for a little more.
+        return TASK_BYTES + (largestBytes <= USUAL_BYTES ? 0 : COPIES * USUAL_BYTES * (largestBytes / USUAL_BYTES + 1));
+    }
+
+    @Override
+    public void close() {
+        heldBytes = 0;
+        if (ofPart != null) {
+            ofPart.close();
+        }
+        if (ofNode != null) {
+            ofNode.close();
+        }
+    }
+}

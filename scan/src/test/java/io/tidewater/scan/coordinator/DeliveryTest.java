@@ -1,0 +1,38 @@
+package io.tidewater.scan.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Deadline;
+import io.tidewater.spi.node.MemoryPool;
+import org.junit.jupiter.api.Test;
+
+class DeliveryTest {
+    private static final int LARGE = 1 << 20;
+
+    private final MemoryPool pool = new MemoryPool(12 << 20);
+
+    @Test
+    void largeResultsTakeTurnsWhileSmallOnesPass() {
+        try (Delivery first = opened(60_000);
+                Delivery second = opened(50)) {
+            first.admit(LARGE);
+            second.admit(1_000);
+            assertThatThrownBy(() -> second.admit(LARGE)).hasMessageContaining("retry later");
+        }
+        assertThat(pool.reservedBytes()).isZero();
+        opened(60_000).admit(100 * LARGE);
+    }
+
+    @Test
+    void aScanThatNobodyReadsYetTakesNoRoom() {
+        assertThatThrownBy(() -> new Delivery(pool, Deadline.afterMillis(50)).admit(LARGE));
+        assertThat(pool.reservedBytes()).isZero();
+    }
+
+    private Delivery opened(long timeoutMillis) {
+        Delivery delivery = new Delivery(pool, Deadline.afterMillis(timeoutMillis));
+        delivery.open();
+        return delivery;
+    }
+}

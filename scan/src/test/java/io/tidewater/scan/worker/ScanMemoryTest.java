@@ -1,0 +1,42 @@
+package io.tidewater.scan.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.core.Cut;
+import io.tidewater.core.Deadline;
+import io.tidewater.core.TidewaterException;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.spi.node.MemoryPool;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ScanMemoryTest extends ScanFixture {
+    @Test
+    void onlyATaskOfFewRowsRunsWithoutMemory() {
+        write(3, 10);
+        Cut few = table.cut();
+        write(20, 3_000);
+        ScanRequest many = new ScanRequest(table.cut(), null, COLUMNS, List.of(), null);
+        List<MemoryPool> pools =
+                nodes.stream().map(node -> node.network.context().memory()).toList();
+        List<MemoryPool.Reservation> taken = pools.stream()
+                .map(pool -> pool.forRequest(3 * pool.stepBytes()))
+                .toList();
+
+        assertThat(sorted(scan(new ScanRequest(few, null, COLUMNS, List.of(), null))))
+                .isEqualTo(expected(few, null));
+        assertThatThrownBy(() -> nodes.getFirst()
+                        .scans
+                        .scan(many, Deadline.afterMillis(1_000))
+                        .drain())
+                .isInstanceOfSatisfying(
+                        TidewaterException.class,
+                        e -> assertThat(e.code().isTransient()).isTrue());
+
+        var waiting = scan(many);
+        taken.forEach(MemoryPool.Reservation::close);
+        assertThat(sorted(waiting)).isEqualTo(expected(table.cut(), null));
+        await(() -> pools.stream().allMatch(pool -> pool.reservedBytes() == 0));
+    }
+}
